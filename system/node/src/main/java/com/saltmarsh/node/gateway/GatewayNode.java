@@ -21,6 +21,7 @@ public final class GatewayNode implements AutoCloseable {
 
     private final CellNode cell;
     private final List<BidServer> servers = new ArrayList<>();
+    private final WorkerPool workers;
     private final TcpListener httpSocket;
     private volatile boolean isDraining;
 
@@ -31,17 +32,10 @@ public final class GatewayNode implements AutoCloseable {
         this.cell = cell;
         var health = new HealthEndpoints(
                 context.registry(), () -> !isDraining && tokens.isConfirmed(System.nanoTime()) && cell.isReady());
-        var metrics = new BidMetrics(context.registry());
-        var templates = new TemplateCache();
+        workers = new WorkerPool(context, cell, workerLoops);
         var timeouts = BidServer.Timeouts.of(cell.getDeadline());
-        for (EventLoop loop : workerLoops) {
-            var worker = new Worker(
-                    loop,
-                    cell,
-                    new BidRenderer(templates, context.events()),
-                    metrics.createRecorder(),
-                    context.events());
-            servers.add(new BidServer(loop, workerLoops.size(), tokens, health, timeouts, worker));
+        for (Worker worker : workers.getWorkers()) {
+            servers.add(new BidServer(worker.loop, workerLoops.size(), tokens, health, timeouts, worker));
         }
         httpSocket = BidServer.listen(servers, binding);
         GaugeWithCallback.builder()
@@ -75,5 +69,6 @@ public final class GatewayNode implements AutoCloseable {
     @Override
     public void close() {
         httpSocket.close();
+        workers.close();
     }
 }

@@ -1,14 +1,13 @@
 package com.saltmarsh.node.gateway;
 
+import com.saltmarsh.node.Halt;
 import com.saltmarsh.node.gateway.http.BidExchange;
 import com.saltmarsh.node.gateway.http.BidHandler;
 import com.saltmarsh.protocol.EventListener;
-import com.saltmarsh.protocol.cell.Delivery;
 import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Ranking;
 import io.netty.channel.EventLoop;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Ranks the requests of one event loop's connections, takes them to the cell's thread, and writes their answers. */
@@ -16,29 +15,57 @@ final class Worker implements BidHandler {
     /** Less than the margin of the cell's own timeout, whose answer names the cause. At most a 25th of the timeout. */
     private static final long MAX_EXPIRY_MARGIN_NANOS = 400_000;
 
+    /** A saturated worker leaves a request to a standalone bidder once it has waited for this share of the deadline. */
+    private static final int FORWARDING_WAIT_DIVISOR = 10;
+
+    final EventLoop loop;
+    final WorkerAdmission admission;
+    final ThreadUtilization utilization;
+
+    private final WorkerPool pool;
     private final CellNode cell;
     private final long deadlineNanos;
     private final BidMetrics.Recorder metrics;
     private final Responder responder;
     private final WorkerRanker ranker;
     private final TmaxScanner tmaxScanner;
-    private final BatchChannel<WorkerRequest> cellChannel;
-    private final BatchChannel<WorkerRequest> answerChannel;
+    private final Batcher<WorkerRequest> cellBatcher;
 
-    Worker(EventLoop loop, CellNode cell, BidRenderer renderer, BidMetrics.Recorder metrics, EventListener listener) {
-        this.cell = cell;
-        this.metrics = metrics;
+    /** Only the cell's thread uses it. */
+    private final Batcher<WorkerRequest> answerBatcher;
+
+    Worker(EventLoop loop, WorkerPool pool, EventListener listener) {
+        this.loop = loop;
+        this.pool = pool;
+        cell = pool.cell;
+        metrics = pool.metrics.createRecorder();
         deadlineNanos = cell.getDeadline().toNanos();
+        admission = new WorkerAdmission(deadlineNanos, System.nanoTime());
+        utilization = new ThreadUtilization(loop);
         ranker = new WorkerRanker(cell, listener);
         tmaxScanner = new TmaxScanner(cell.getDeadline());
-        cellChannel = new BatchChannel<>(loop, cell.getLoop(), this::submitBatch);
-        responder = new Responder(loop, renderer, metrics, cellChannel::addItem);
-        answerChannel = new BatchChannel<>(cell.getLoop(), loop, responder::writeAnswers);
+        cellBatcher = new Batcher<>(loop, pool.inbox::addBatch);
+        responder = new Responder(loop, new BidRenderer(pool.templates, listener), metrics, cellBatcher::addItem);
+        answerBatcher = new Batcher<>(
+                cell.getLoop(), answers -> loop.execute(Halt.guardTask(() -> responder.writeAnswers(answers))));
     }
 
     @Override
     public void onBidRequest(byte[] body, BidExchange exchange) {
-        Ranking ranking = ranker.tryRankRequest(body, System.nanoTime());
+        long nowNanos = System.nanoTime();
+        long waitNanos = nowNanos - exchange.getCompletionNanos();
+        boolean isAdmitted = admission.tryAdmit(waitNanos, pool.inbox.getDelayNanos(nowNanos), nowNanos);
+        if (nowNanos - computeExpiryNanos(exchange, 0) >= 0) {
+            responder.sendTimeout(exchange, RequestStage.READ);
+        } else if (!isAdmitted) {
+            responder.sendNoBid(exchange, NoBidReason.OVERLOAD);
+        } else {
+            boolean isForwarded = waitNanos > deadlineNanos / FORWARDING_WAIT_DIVISOR && pool.shouldForward(this);
+            startAuction(body, exchange, isForwarded ? null : ranker.tryRankRequest(body, nowNanos));
+        }
+    }
+
+    private void startAuction(byte[] body, BidExchange exchange, @Nullable Ranking ranking) {
         if (ranking == null) {
             submitRequest(body, exchange, tmaxScanner.findShortTmaxMillis(body), null);
         } else if (!ranking.impressions().isEmpty() || cell.isSampleDue(exchange.getArrivalNanos())) {
@@ -51,11 +78,14 @@ final class Worker implements BidHandler {
     }
 
     private void submitRequest(byte[] body, BidExchange exchange, int tmaxMillis, @Nullable Ranking ranking) {
+        var request = new WorkerRequest(body, exchange, tmaxMillis, ranking, answerBatcher);
+        responder.addRequest(request, computeExpiryNanos(exchange, tmaxMillis));
+        cellBatcher.addItem(request);
+    }
+
+    private long computeExpiryNanos(BidExchange exchange, int tmaxMillis) {
         long timeoutNanos = tmaxMillis > 0 ? Math.min(deadlineNanos, tmaxMillis * 1_000_000L) : deadlineNanos;
-        var request = new WorkerRequest(body, exchange, tmaxMillis, ranking, answerChannel);
-        responder.addRequest(
-                request, request.arrivalNanos + timeoutNanos - Math.min(MAX_EXPIRY_MARGIN_NANOS, timeoutNanos / 25));
-        cellChannel.addItem(request);
+        return exchange.getArrivalNanos() + timeoutNanos - Math.min(MAX_EXPIRY_MARGIN_NANOS, timeoutNanos / 25);
     }
 
     @Override
@@ -71,16 +101,5 @@ final class Worker implements BidHandler {
     @Override
     public void onRefusal(int status) {
         metrics.recordRefusal(status);
-    }
-
-    /** Runs on the cell's thread. */
-    private void submitBatch(List<WorkerRequest> requests) {
-        for (WorkerRequest request : requests) {
-            if (request.answer instanceof Delivery delivery && request.deliveryResult != null) {
-                cell.finishDelivery(delivery, request.deliveryResult);
-            } else {
-                cell.submitRequest(request.body, request.arrivalNanos, request);
-            }
-        }
     }
 }

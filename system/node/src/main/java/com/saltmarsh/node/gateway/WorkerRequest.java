@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request that a worker has given to the cell. It travels between their threads in {@link BatchChannel}s, which order
+ * A request that a worker has given to the cell. It travels between their threads in batches, whose queues order
  * the accesses to {@link #answer} and {@link #deliveryResult}.
  */
 final class WorkerRequest implements Caller {
@@ -35,20 +35,20 @@ final class WorkerRequest implements Caller {
 
     private final int tmaxMillis;
     private final @Nullable Ranking ranking;
-    private final BatchChannel<WorkerRequest> answerChannel;
+    private final Batcher<WorkerRequest> answerBatcher;
 
     WorkerRequest(
             byte[] body,
             BidExchange exchange,
             int tmaxMillis,
             @Nullable Ranking ranking,
-            BatchChannel<WorkerRequest> answerChannel) {
+            Batcher<WorkerRequest> answerBatcher) {
         this.body = body;
         this.arrivalNanos = exchange.getArrivalNanos();
         this.exchange = exchange;
         this.tmaxMillis = tmaxMillis;
         this.ranking = ranking;
-        this.answerChannel = answerChannel;
+        this.answerBatcher = answerBatcher;
     }
 
     boolean isAnswered() {
@@ -97,6 +97,6 @@ final class WorkerRequest implements Caller {
 
     private void returnAnswer(Object newAnswer) {
         answer = newAnswer;
-        answerChannel.addItem(this);
+        answerBatcher.addItem(this);
     }
 }

@@ -44,6 +44,10 @@ final class CellAdmission {
         if (ageNanos >= timeoutNanos) {
             return false;
         }
+        if (request.ranking != null && router.prefersEmbeddedBidder(request)) {
+            // Its worker has admitted it by its wait for both threads, and a refusal now would waste the match.
+            return true;
+        }
         long slackNanos = timeoutNanos - forecast.unloadedLatencyNanos;
         if (isOverloaded()) {
             return totalWaitNanos <= Math.max(tuning.minAdmittedWaitNanos(), slackNanos / OVERLOAD_SLACK_DIVISOR);

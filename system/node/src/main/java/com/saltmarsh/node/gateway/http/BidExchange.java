@@ -8,6 +8,7 @@ public abstract class BidExchange {
     private static final byte[] NO_BYTES = {};
 
     private final long arrivalNanos;
+    long completionNanos;
     private boolean isAnswered;
 
     protected BidExchange(long arrivalNanos) {
@@ -17,6 +18,11 @@ public abstract class BidExchange {
     /** Returns the {@link System#nanoTime} at which the request's first byte reached this machine. */
     public final long getArrivalNanos() {
         return arrivalNanos;
+    }
+
+    /** Returns when the input that completed the request reached this machine. A slow upload ends long after its arrival. */
+    public final long getCompletionNanos() {
+        return completionNanos;
     }
 
     /** Returns why bids of {@code responseBytes} cannot be delivered now, and so must not be charged, or null. */

@@ -23,6 +23,7 @@ final class Http1Connection extends HttpConnection implements Http1Decoder.Liste
 
     @Override
     public void onInput(byte[] bytes, int offset, int length, long arrivalNanos) {
+        inputArrivalNanos = arrivalNanos;
         try {
             decoder.decodeInput(bytes, offset, length, arrivalNanos);
         } catch (RequestRefusal refusal) {

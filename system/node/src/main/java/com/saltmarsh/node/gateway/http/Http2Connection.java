@@ -33,7 +33,6 @@ final class Http2Connection extends HttpConnection {
     private final SocketChannelAdapter channel;
     private final ChannelHandlerContext context;
     private final List<Exchange> startedExchanges = new ArrayList<>();
-    private long inputArrivalNanos;
 
     /** The requests whose response has not been written, including those that the caller has reset. */
     private int openExchangeCount;

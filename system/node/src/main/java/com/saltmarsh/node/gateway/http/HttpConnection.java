@@ -12,6 +12,9 @@ abstract class HttpConnection implements SocketListener {
     final UnsentResponses unsentResponses;
     final DecompressionQueue decompressionQueue;
 
+    /** When the input that is being decoded reached this machine. */
+    long inputArrivalNanos;
+
     private final Future<?> idleCheck;
 
     /** The idle checks since the last request. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestReader implements BodyMemory.Holder {
     private final BidServer server;
-    private final DecompressionQueue decompressionQueue;
+    private final HttpConnection connection;
     private final BidExchange exchange;
 
     /** Present while an unanswered bid request lacks part of its body. */
@@ -26,7 +26,7 @@ final class RequestReader implements BodyMemory.Holder {
 
     RequestReader(HttpConnection connection, BidExchange exchange) {
         server = connection.server;
-        decompressionQueue = connection.decompressionQueue;
+        this.connection = connection;
         this.exchange = exchange;
     }
 
@@ -50,10 +50,11 @@ final class RequestReader implements BodyMemory.Holder {
         try {
             if (body != null && isLast) {
                 byte[] content = body.finishBody(bytes, offset, length);
+                exchange.completionNanos = connection.inputArrivalNanos;
                 boolean isGzip = body.isGzip;
                 discardBody();
                 if (isGzip) {
-                    decompressionQueue.submitTask(() -> submitCompressedBody(content));
+                    connection.decompressionQueue.submitTask(() -> submitCompressedBody(content));
                 } else {
                     server.handler.onBidRequest(content, exchange);
                 }

@@ -1,0 +1,95 @@
+package com.saltmarsh.node.gateway;
+
+import com.saltmarsh.node.Halt;
+import com.saltmarsh.protocol.cell.Delivery;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+
+/**
+ * Takes the batches of all workers to the cell's thread. A batch wakes an idle cell at once. A busy gateway's cell
+ * collects them at intervals instead, because each collection costs a sync and three witnesses' wake-ups, which is the
+ * CPU time of about ten requests. See journal/workers.md.
+ */
+final class CellInbox {
+    /** A shorter interval saves less than its timer costs. */
+    private static final long MIN_INTERVAL_NANOS = 100_000;
+
+    private static final long MAX_INTERVAL_NANOS = 1_000_000;
+
+    /** The interval is this multiple of the time that requests wait for their workers anyway. */
+    private static final int WAIT_MULTIPLE = 2;
+
+    private final CellNode cell;
+    private final EventLoop loop;
+    private final LongSupplier workerWaitNanos;
+    private final long maxIntervalNanos;
+    private final Queue<List<WorkerRequest>> batches = new ConcurrentLinkedQueue<>();
+    private final Runnable collectTask = Halt.guardTask(this::collectBatches);
+
+    /** Whether {@link #collectTask} will run without a further wake-up. */
+    private final AtomicBoolean isScheduled = new AtomicBoolean();
+
+    /** When the scheduled collection is due. Written before {@link #isScheduled} is set. */
+    private volatile long dueNanos;
+
+    /** {@code workerWaitNanos} supplies the recent mean time from a request's arrival until its worker reads it. */
+    CellInbox(CellNode cell, LongSupplier workerWaitNanos) {
+        this.cell = cell;
+        this.workerWaitNanos = workerWaitNanos;
+        loop = cell.getLoop();
+        maxIntervalNanos = Math.min(MAX_INTERVAL_NANOS, cell.getDeadline().toNanos() / 10);
+    }
+
+    /** Each element is a new request, or has a {@link WorkerRequest#deliveryResult}. Any thread may call this. */
+    void addBatch(List<WorkerRequest> batch) {
+        batches.add(batch);
+        scheduleCollection();
+    }
+
+    /** Returns for how long the cell's thread has been too busy to collect. Any thread may call this. */
+    long getDelayNanos(long nowNanos) {
+        return isScheduled.get() ? Math.max(0, nowNanos - dueNanos) : 0;
+    }
+
+    private void scheduleCollection() {
+        if (!isScheduled.get()) {
+            dueNanos = System.nanoTime();
+            if (isScheduled.compareAndSet(false, true)) {
+                loop.execute(collectTask);
+            }
+        }
+    }
+
+    private void collectBatches() {
+        long startNanos = System.nanoTime();
+        int batchCount = batches.size();
+        for (int index = 0; index < batchCount; index++) {
+            submitBatch(batches.remove());
+        }
+        long intervalNanos = Math.min(WAIT_MULTIPLE * workerWaitNanos.getAsLong(), maxIntervalNanos);
+        if (batchCount > 0 && intervalNanos >= MIN_INTERVAL_NANOS) {
+            dueNanos = startNanos + intervalNanos;
+            var _ = loop.schedule(collectTask, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        } else {
+            isScheduled.set(false);
+            if (!batches.isEmpty()) {
+                scheduleCollection();
+            }
+        }
+    }
+
+    private void submitBatch(List<WorkerRequest> requests) {
+        for (WorkerRequest request : requests) {
+            if (request.deliveryResult != null && request.answer instanceof Delivery delivery) {
+                cell.finishDelivery(delivery, request.deliveryResult);
+            } else {
+                cell.submitRequest(request.body, request.arrivalNanos, request);
+            }
+        }
+    }
+}

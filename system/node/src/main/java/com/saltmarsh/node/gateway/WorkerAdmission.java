@@ -1,0 +1,61 @@
+package com.saltmarsh.node.gateway;
+
+/**
+ * Decides from a request's measured wait whether its worker takes it. After a stall, nearly every request that can still
+ * be in time is admitted. The longer requests keep waiting, the lower the limit, so in overload the wait settles at a
+ * fifth of the deadline. See journal/worker-admission.md.
+ */
+final class WorkerAdmission {
+    /** The limit is this share of the deadline, less {@link #MEAN_WAIT_MULTIPLE} times the mean wait. */
+    private static final double MAX_WAIT_SHARE = 0.8;
+
+    private static final int MEAN_WAIT_MULTIPLE = 3;
+    private static final double MIN_WAIT_SHARE = 0.1;
+
+    /** The time constant of the mean, in deadlines. One stall therefore barely lowers the limit. */
+    private static final int MEAN_PERIOD_DEADLINES = 4;
+
+    /** Of the time between two requests, the part above this share of the deadline counts as time without a queue. */
+    private static final double MAX_SAMPLE_SHARE = 0.05;
+
+    private final double deadlineNanos;
+    private long lastRequestNanos;
+    private double meanWaitNanos;
+    private double meanReadWaitNanos;
+
+    /** A copy of {@link #meanReadWaitNanos} that changes rarely, for other threads. */
+    private volatile long sharedReadWaitNanos;
+
+    WorkerAdmission(long deadlineNanos, long nowNanos) {
+        this.deadlineNanos = (double) deadlineNanos;
+        lastRequestNanos = nowNanos;
+    }
+
+    /**
+     * Call this once for each request.
+     *
+     * @param readWaitNanos from the arrival of the request's last byte until now
+     * @param cellDelayNanos what the request would wait for the cell's thread
+     */
+    boolean tryAdmit(long readWaitNanos, long cellDelayNanos, long nowNanos) {
+        double periodNanos = MEAN_PERIOD_DEADLINES * deadlineNanos;
+        double elapsedNanos = (double) (nowNanos - lastRequestNanos);
+        lastRequestNanos = nowNanos;
+        // Refusals cannot shorten the wait of a worker that is mostly idle or descheduled.
+        double weight = Math.min(elapsedNanos, MAX_SAMPLE_SHARE * deadlineNanos) / periodNanos;
+        double retention = Math.max(0, 1 - elapsedNanos / periodNanos);
+        double waitNanos = (double) (readWaitNanos + cellDelayNanos);
+        meanWaitNanos = meanWaitNanos * retention + Math.min(waitNanos, deadlineNanos) * weight;
+        meanReadWaitNanos = meanReadWaitNanos * retention + Math.min((double) readWaitNanos, deadlineNanos) * weight;
+        if (Math.abs(meanReadWaitNanos - (double) sharedReadWaitNanos) > meanReadWaitNanos / 8) {
+            sharedReadWaitNanos = (long) meanReadWaitNanos;
+        }
+        double limitNanos = MAX_WAIT_SHARE * deadlineNanos - MEAN_WAIT_MULTIPLE * meanWaitNanos;
+        return waitNanos <= Math.max(limitNanos, MIN_WAIT_SHARE * deadlineNanos);
+    }
+
+    /** Any thread may call this. */
+    long getMeanReadWaitNanos() {
+        return sharedReadWaitNanos;
+    }
+}

@@ -1,0 +1,78 @@
+package com.saltmarsh.node.gateway;
+
+import com.saltmarsh.node.NodeContext;
+import io.netty.channel.EventLoop;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import java.util.List;
+
+/** A gateway's workers, and what they share. */
+final class WorkerPool implements AutoCloseable {
+    /** Below this, a backlog is due to a stall or to other threads on the same CPUs, such as those of the bidders. */
+    private static final double SATURATED_UTILIZATION = 0.85;
+
+    /** The cell's thread copies each forwarded request to its bidder, so it must have time to spare. */
+    private static final double MAX_FORWARDING_CELL_UTILIZATION = 0.6;
+
+    final CellNode cell;
+    final CellInbox inbox;
+    final BidMetrics metrics;
+    final TemplateCache templates = new TemplateCache();
+
+    private final ThreadUtilization cellUtilization;
+    private final List<Worker> workers;
+
+    WorkerPool(NodeContext context, CellNode cell, List<EventLoop> loops) {
+        this.cell = cell;
+        inbox = new CellInbox(cell, this::getMeanReadWaitNanos);
+        metrics = new BidMetrics(context.registry());
+        cellUtilization = new ThreadUtilization(cell.getLoop());
+        workers = loops.stream()
+                .map(loop -> new Worker(loop, this, context.events()))
+                .toList();
+        GaugeWithCallback.builder()
+                .name("saltmarsh_gateway_utilization")
+                .help("The busy share of the workers' time, or of the cell's thread if that is higher")
+                .callback(gauge -> gauge.call(computeUtilization()))
+                .register(context.registry());
+        GaugeWithCallback.builder()
+                .name("saltmarsh_gateway_workers")
+                .help("Threads that serve callers")
+                .callback(gauge -> gauge.call(loops.size()))
+                .register(context.registry());
+    }
+
+    List<Worker> getWorkers() {
+        return workers;
+    }
+
+    /** Returns whether standalone bidders would relieve {@code worker} if they matched its waiting requests. */
+    boolean shouldForward(Worker worker) {
+        double cellShare = cellUtilization.getUtilization();
+        return worker.loop.equals(cell.getLoop())
+                ? cellShare > MAX_FORWARDING_CELL_UTILIZATION
+                : cellShare < MAX_FORWARDING_CELL_UTILIZATION
+                        && worker.utilization.getUtilization() > SATURATED_UTILIZATION;
+    }
+
+    private long getMeanReadWaitNanos() {
+        long sumNanos = 0;
+        for (Worker worker : workers) {
+            sumNanos += worker.admission.getMeanReadWaitNanos();
+        }
+        return sumNanos / workers.size();
+    }
+
+    private double computeUtilization() {
+        double workerShare = workers.stream()
+                .mapToDouble(worker -> worker.utilization.getUtilization())
+                .average()
+                .orElseThrow();
+        return Math.max(workerShare, cellUtilization.getUtilization());
+    }
+
+    @Override
+    public void close() {
+        cellUtilization.close();
+        workers.forEach(worker -> worker.utilization.close());
+    }
+}

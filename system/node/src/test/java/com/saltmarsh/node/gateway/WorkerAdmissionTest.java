@@ -1,0 +1,75 @@
+package com.saltmarsh.node.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the admission in front of a model of a worker, which serves a queue in order of arrival. */
+class WorkerAdmissionTest {
+    private static final long DEADLINE_NANOS = 10_000_000;
+
+    private final WorkerAdmission admission = new WorkerAdmission(DEADLINE_NANOS, 0);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private long arrivalNanos;
+    private long nowNanos;
+    private long admittedCount;
+    private long refusedCount;
+    private long maxAdmittedWaitNanos;
+
+    @ParameterizedTest
+    @CsvSource({"20000, 2", "20000, 3", "100000, 2"})
+    void overloadLeavesShortWaitsAndNoIdleTime(long serviceNanos, double load) {
+        serveRequests(serviceNanos, load, 200);
+        serveRequests(serviceNanos, load, 1000);
+
+        assertThat(maxAdmittedWaitNanos).isLessThan(DEADLINE_NANOS * 3 / 10);
+        assertThat((double) (admittedCount * serviceNanos + refusedCount * serviceNanos / 4))
+                .isGreaterThan(0.98e9);
+    }
+
+    @Test
+    void refusesNothingBelowCapacityEvenAfterAStall() {
+        serveRequests(20_000, 0.7, 200);
+        nowNanos += DEADLINE_NANOS * 6 / 10;
+        serveRequests(20_000, 0.7, 200);
+
+        assertThat(maxAdmittedWaitNanos).isGreaterThan(DEADLINE_NANOS / 2);
+        assertThat(refusedCount).isZero();
+    }
+
+    @Test
+    void admitsEveryRequestOfAnIdleWorkerThatWakesUpLate() {
+        for (int index = 0; index < 1000; index++) {
+            assertThat(admission.tryAdmit(DEADLINE_NANOS / 2, 0, index * DEADLINE_NANOS))
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void refusesWhileTheCellsThreadStalls() {
+        assertThat(admission.tryAdmit(0, DEADLINE_NANOS, 0)).isFalse();
+        assertThat(admission.getMeanReadWaitNanos()).isZero();
+    }
+
+    /** A refusal takes a quarter of {@code serviceNanos}. The counts cover only this call. */
+    private void serveRequests(long serviceNanos, double load, int durationMillis) {
+        admittedCount = 0;
+        refusedCount = 0;
+        maxAdmittedWaitNanos = 0;
+        for (long endNanos = arrivalNanos + durationMillis * 1_000_000L; arrivalNanos < endNanos; ) {
+            arrivalNanos += (long) (random.nextExponential() * (double) serviceNanos / load);
+            nowNanos = Math.max(nowNanos, arrivalNanos);
+            if (admission.tryAdmit(nowNanos - arrivalNanos, 0, nowNanos)) {
+                admittedCount++;
+                maxAdmittedWaitNanos = Math.max(maxAdmittedWaitNanos, nowNanos - arrivalNanos);
+                nowNanos += serviceNanos;
+            } else {
+                refusedCount++;
+                nowNanos += serviceNanos / 4;
+            }
+        }
+    }
+}
