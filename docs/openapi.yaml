@@ -444,6 +444,35 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Time"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/pricer:
+    get:
+      operationId: getPricer
+      tags: [pricer]
+      summary: Show the cluster's pricer
+      responses:
+        "200": {$ref: "#/components/responses/Pricer"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: setPricer
+      tags: [pricer]
+      summary: Select the pricer. Bidders without it get no requests.
+      security: [{adminToken: []}]
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,64}$"}}
+        - {name: expected_version, in: query, required: true, schema: {type: integer, minimum: 0}, description: The version that GET returned. Another gets 412.}
+      responses:
+        "200": {$ref: "#/components/responses/Pricer"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removePricer
+      tags: [pricer]
+      summary: Return to the built-in prices
+      security: [{adminToken: []}]
+      parameters:
+        - {name: expected_version, in: query, required: true, schema: {type: integer, minimum: 0}, description: The version that GET returned. Another gets 412.}
+      responses:
+        "200": {$ref: "#/components/responses/Pricer"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/upgrade:
     get:
       operationId: getUpgrade
@@ -785,6 +814,16 @@ components:
       schema: {type: string}
       description: From the list of campaigns or a dry run. The request may change any campaign that was not written since.
   responses:
+    Pricer:
+      description: The cluster's pricer
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [name, version]
+            properties:
+              name: {type: [string, "null"], description: Null for the built-in prices}
+              version: {type: integer}
     Upgrade:
       description: The cluster versions
       content:

@@ -13,6 +13,9 @@
   <modules>
     <module>wire</module>
     <module>auction</module>
+    <module>pricing</module>
+    <module>shading-pricer</module>
+    <module>cpu-pricer</module>
     <module>protocol</module>
     <module>io</module>
     <module>raft</module>

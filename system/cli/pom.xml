@@ -36,6 +36,26 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-node</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <!-- These make every build of the product also build the example pricers. -->
+    <dependency>
+      <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-shading-pricer</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-cpu-pricer</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>

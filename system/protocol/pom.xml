@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>com.saltmarsh</groupId>
+      <artifactId>saltmarsh-pricing</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.saltmarsh</groupId>
       <artifactId>saltmarsh-auction</artifactId>
       <version>${project.version}</version>
     </dependency>

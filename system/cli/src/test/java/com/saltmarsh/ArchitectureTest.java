@@ -24,7 +24,8 @@ class ArchitectureTest {
             .importPackages("com.saltmarsh");
 
     /** The code that the simulator runs. */
-    private static final String[] DETERMINISTIC_PACKAGES = expandPackages("protocol.. auction openrtb campaign wire");
+    private static final String[] DETERMINISTIC_PACKAGES =
+            expandPackages("protocol.. pricing auction openrtb campaign wire");
 
     private static final String NONDETERMINISTIC_MEMBERS = String.join(
             "|",
@@ -83,6 +84,7 @@ class ArchitectureTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
             wire,             wire
+            pricing,          pricing
             campaign,         wire
             openrtb,          wire campaign
             auction,          wire campaign openrtb
@@ -92,7 +94,7 @@ class ArchitectureTest {
             protocol.ledger,  protocol.model protocol.message protocol wire campaign
             protocol.wallet,  protocol.model protocol.message protocol protocol.ledger
             protocol.cell,    protocol.model protocol.message protocol protocol.bidder
-            protocol.bidder,  protocol.model protocol.message protocol campaign openrtb auction
+            protocol.bidder,  protocol.model protocol.message protocol campaign openrtb auction pricing
             security,         os
             os,               os
             process,          security

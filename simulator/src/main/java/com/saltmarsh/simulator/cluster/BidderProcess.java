@@ -9,11 +9,13 @@ public final class BidderProcess extends SimulatedProcess {
     BidderProcess(SimulatedCluster cluster, SimulatedNode node) {
         super(cluster, node);
         ClusterConfig config = cluster.getConfig();
+        PricerModel pricer = cluster.createPricer(node);
         bidder = new Bidder(
                 info,
                 config.timeouts(),
                 clock,
                 config.matcherFactory().apply(info.incarnation()),
+                pricer == null ? null : new SimulatedPricer(this, pricer),
                 address -> dialNode(cluster.getNode(address)),
                 this::publishEvent);
     }

@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
 import com.saltmarsh.protocol.ledger.AdminCommand.RegisterNode;
+import com.saltmarsh.protocol.ledger.AdminCommand.SetPricer;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.wire.Codec;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,8 @@ public final class SimulatedCluster {
     private final Consensus consensus;
     private final Map<String, SimulatedNode> nodesByName = new LinkedHashMap<>();
     private final Map<Role, List<SimulatedNode>> nodesByRole = new EnumMap<>(Role.class);
+
+    private Function<SimulatedNode, @Nullable PricerModel> pricerFactory = _ -> null;
 
     /** Starts the wallet replicas and elects a leader. */
     public SimulatedCluster(Scheduler scheduler, ClusterConfig config) {
@@ -58,6 +62,21 @@ public final class SimulatedCluster {
 
     public Scheduler getScheduler() {
         return scheduler;
+    }
+
+    /** Gives the bidders that start from now on a pricer, unless {@code factory} returns null. */
+    public void setPricerFactory(Function<SimulatedNode, @Nullable PricerModel> factory) {
+        pricerFactory = factory;
+    }
+
+    @Nullable
+    PricerModel createPricer(SimulatedNode node) {
+        return pricerFactory.apply(node);
+    }
+
+    /** Proposes the cluster's pricer, or the built-in prices if {@code name} is empty. */
+    public void setPricer(String name) {
+        consensus.proposeCommand(new SetPricer(name, getLedger().getPricer().version()));
     }
 
     public ClusterConfig getConfig() {

@@ -75,11 +75,14 @@ public final class FaultSimulation {
     /** 0 if the hosts have no zones. */
     private final int zoneCount;
 
+    private final boolean usesPricer;
+
     /** Prepares the run of {@code seed}. Each line of its trace goes to {@code traceOutput}, if there is one. */
     public FaultSimulation(long seed, @Nullable Consumer<String> traceOutput) {
         scheduler = new Scheduler(seed);
         random = scheduler.getRandom();
         zoneCount = Math.floorMod(seed, 4);
+        usesPricer = Math.floorMod(seed, 5) == 0;
         var config = new ClusterConfig(
                 random.nextInt(8) == 0 ? 5 : 3,
                 random.nextInt(3) == 0 ? Durability.QUORUM : Durability.LOCAL,
@@ -154,6 +157,7 @@ public final class FaultSimulation {
         runFaults();
         requireProgress();
         counts.put("time corrections", cluster.getLedger().getTime().correctionCount());
+        counts.put("pricer selections", cluster.getLedger().getPricer().version());
         counts.put("events", scheduler.getEventCount());
         counts.put("simulated seconds", scheduler.getNanos() / 1_000_000_000);
         counts.put("bids", (long) moneyChecker.getBidCount());
@@ -169,6 +173,9 @@ public final class FaultSimulation {
 
     private void startCluster() {
         workload.createCampaigns();
+        if (usesPricer) {
+            new RandomPricers(cluster).startPricing(workload.getAdminCaller());
+        }
         int gatewayCount = random.nextInt(1, 4);
         for (int index = 0; index < gatewayCount; index++) {
             addNode(Role.GATEWAY, index);

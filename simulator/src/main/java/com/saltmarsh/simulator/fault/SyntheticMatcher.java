@@ -7,6 +7,7 @@ import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.bidder.Matcher;
+import com.saltmarsh.protocol.bidder.PriceLimits;
 import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Candidate;
@@ -18,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -36,6 +38,7 @@ public final class SyntheticMatcher implements Matcher {
     /** By impression count and {@code tmax}, as {@link #createRequest} encodes them. */
     private final Map<Long, BidRequest> requestsByShape = new TreeMap<>();
 
+    private @Nullable Candidate lastCandidate;
     private int campaignMask;
     private int pricePercent;
     private boolean exhaustedMatch;
@@ -129,7 +132,16 @@ public final class SyntheticMatcher implements Matcher {
 
     @Override
     public @Nullable Candidate nextCandidate() {
-        return candidates.poll();
+        lastCandidate = candidates.poll();
+        return lastCandidate;
+    }
+
+    /** The floor is half of the built-in price. */
+    @Override
+    public PriceLimits getPriceLimits() {
+        Candidate candidate = Objects.requireNonNull(lastCandidate);
+        CatalogEntry entry = Objects.requireNonNull(entries.get(candidate.campaignIndex()));
+        return new PriceLimits(candidate.priceMicros() / 2, entry.definition().maxPriceMicros());
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.bidder.IndexMatcher;
 import com.saltmarsh.protocol.bidder.Matcher;
+import com.saltmarsh.protocol.bidder.PriceLimits;
 import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.Catalog;
@@ -113,6 +114,11 @@ final class SharedIndex {
         @Override
         public @Nullable Candidate nextCandidate() {
             return index.nextCandidate();
+        }
+
+        @Override
+        public PriceLimits getPriceLimits() {
+            return index.getPriceLimits();
         }
 
         @Override

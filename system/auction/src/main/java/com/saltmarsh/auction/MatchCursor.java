@@ -117,6 +117,16 @@ public final class MatchCursor {
         return priceMicros;
     }
 
+    /** Returns the floor of the bid's deal, for the duration of its creative. */
+    public long findFloorMicros() {
+        return query.getFloorMicros(bidDealIndex, campaign.getDurationSeconds(creativeIndex));
+    }
+
+    /** Returns the highest price that the campaign and the bid's deal allow. */
+    public long findMaxPriceMicros() {
+        return query.isFixedPrice(bidDealIndex) ? priceMicros : campaign.getMaxPriceMicros();
+    }
+
     /** Returns the first deal on which the campaign has its highest price, or an empty string in the open auction. */
     public String dealId() {
         return query.getDealId(bidDealIndex);

@@ -13,6 +13,7 @@ import com.saltmarsh.node.bidder.BidderProcesses;
 import com.saltmarsh.node.bidder.HeapCompactor;
 import com.saltmarsh.node.bidder.HeapToucher;
 import com.saltmarsh.node.bidder.IncarnationFile;
+import com.saltmarsh.node.bidder.PricerJar;
 import com.saltmarsh.node.warmup.WarmUp;
 import com.saltmarsh.os.CompilerPriority;
 import com.saltmarsh.process.UsageException;
@@ -20,6 +21,7 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.transport.EventLoops;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -65,6 +67,13 @@ final class BidderCommand implements NodeStartCommand {
                     "Start N processes. Number i, from 0, gets the name NAME-i, the directory DIR/NAME-i, the log DIR/NAME-i.log and --http-port and --peer-port plus i.")
     private @Nullable Integer count;
 
+    @Option(
+            names = "--pricer",
+            paramLabel = "JAR",
+            description =
+                    "Load this pricing model. It sets the prices once `saltmarsh wallet set-pricer` has selected it.")
+    private @Nullable Path pricerPath;
+
     @Override
     public void validateOptions() throws IOException {
         nodeOptions.validateWithCertificate();
@@ -72,6 +81,11 @@ final class BidderCommand implements NodeStartCommand {
         var _ = memberOptions.getWarmUpLimit(Duration.ZERO);
         var _ = memberOptions.getDrainTimeout();
         validateCount();
+        var _ = openPricerJar();
+    }
+
+    private @Nullable PricerJar openPricerJar() throws IOException {
+        return pricerPath == null ? null : PricerJar.open(pricerPath);
     }
 
     private void validateCount() {
@@ -85,6 +99,7 @@ final class BidderCommand implements NodeStartCommand {
         Timeouts timeouts = timeoutOptions.toTimeouts();
         Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(500));
         Duration drainTimeout = memberOptions.getDrainTimeout();
+        PricerJar pricerJar = openPricerJar();
         if (count != null) {
             return runProcesses(count);
         }
@@ -98,7 +113,8 @@ final class BidderCommand implements NodeStartCommand {
                 context,
                 nodeOptions.getBidderListenAddress(),
                 port -> nodeOptions.createIdentity(Role.BIDDER, port),
-                timeouts);
+                timeouts,
+                pricerJar);
         var incarnationFile = new IncarnationFile(nodeOptions.getDataDirectory());
         boolean hasCrashed = incarnationFile.exists();
         incarnationFile.writeIncarnation(bidder.getIncarnation());
@@ -115,7 +131,8 @@ final class BidderCommand implements NodeStartCommand {
         bidder.joinCluster();
 
         // After a restart of everything, the replicas need the CPUs to elect the leader that sends the notice.
-        warmUp.warmBidder(context, () -> bidder.hasOutageNotice() || (hasCrashed && !bidder.hasFollowedLeader()));
+        warmUp.warmBidder(
+                context, pricerJar, () -> bidder.hasOutageNotice() || (hasCrashed && !bidder.hasFollowedLeader()));
 
         HeapCompactor.startChecks(bidder::isReady, bidder::estimateIndexBytes);
         bidder.setWarmingUp(false);

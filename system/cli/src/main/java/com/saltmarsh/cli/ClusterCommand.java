@@ -11,6 +11,7 @@ import com.saltmarsh.cluster.LocalCluster.NodeState;
 import com.saltmarsh.cluster.LocalCluster.NodeStatus;
 import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.console.ConsoleRoutes;
+import com.saltmarsh.node.bidder.PricerJar;
 import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.os.TimeSlices;
 import com.saltmarsh.process.UsageException;
@@ -153,9 +154,19 @@ final class ClusterCommand {
                         "Give the event loops their own CPUs, out of those that this command may use. Only for an otherwise idle machine. Kept for later starts.")
         private @Nullable Boolean shouldPinCpus;
 
+        @Option(
+                names = "--pricer",
+                paramLabel = "JAR",
+                description =
+                        "Load this pricing model in each bidder, and make the cluster use it. Kept for later starts.")
+        private @Nullable Path pricerPath;
+
         @Override
         public Integer call() throws IOException, InterruptedException {
             Map<NodeRole, List<String>> optionsByRole = groupNodeOptions();
+            String pricerName = pricerPath == null
+                    ? null
+                    : PricerJar.open(pricerPath).createPricer().getName();
             LocalCluster cluster = ClusterManifest.exists(directory) ? openCluster() : createCluster();
             List<String> walletUrls = cluster.readManifest().getHttpUrls(NodeRole.WALLET);
             warnIfIgnored("--wallets", walletCount, walletUrls.size());
@@ -164,7 +175,7 @@ final class ClusterCommand {
             if (shouldPinCpus != null) {
                 cluster.pinCpus(shouldPinCpus ? CpuSet.readAffinity(TimeSlices.CURRENT_THREAD) : CpuSet.EMPTY);
             }
-            cluster.start(optionsByRole);
+            cluster.start(optionsByRole, pricerName);
             cluster.scale(gatewayCount, bidderCount);
             printStatus(cluster, /* showsFloors= */ false);
             System.err.printf(
@@ -193,6 +204,9 @@ final class ClusterCommand {
             List<String> options = new ArrayList<>(nodeOptions);
             if (deadlineMillis != null) {
                 options.add("gateway:--deadline-ms=" + deadlineMillis);
+            }
+            if (pricerPath != null) {
+                options.add("bidder:--pricer=" + pricerPath.toAbsolutePath());
             }
             if (receiptDurability != null) {
                 options.add("gateway:--receipt-durability=" + receiptDurability);

@@ -59,7 +59,7 @@ public final class TrainingRun {
             new WarmUp(WARM_UP_DURATION, CLASS_LOADING_ROUND_COUNT)
                     .warmGateway(context, process, Durability.LOCAL, () -> false);
         } else {
-            new WarmUp(WARM_UP_DURATION, BIDDER_ROUND_COUNT).warmBidder(context, () -> false);
+            new WarmUp(WARM_UP_DURATION, BIDDER_ROUND_COUNT).warmBidder(context, /* pricerJar= */ null, () -> false);
         }
     }
 }

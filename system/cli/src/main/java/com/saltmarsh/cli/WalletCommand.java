@@ -36,6 +36,8 @@ import picocli.CommandLine.Option;
             ReplicaCommands.OverrideVoteFilter.class,
             UpgradeCommands.Status.class,
             UpgradeCommands.Finalize.class,
+            PricerCommands.Show.class,
+            PricerCommands.Select.class,
             TimeCommands.Show.class,
             TimeCommands.Correct.class,
             BackupCommands.Backup.class,

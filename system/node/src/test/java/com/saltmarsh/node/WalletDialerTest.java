@@ -180,7 +180,8 @@ class WalletDialerTest {
                 context,
                 new Address("127.0.0.1", 0),
                 _ -> new NodeInfo(NodeInfo.Role.BIDDER, "bidder", 1, "b", "", "", ""),
-                Timeouts.DEFAULT);
+                Timeouts.DEFAULT,
+                /* pricerJar= */ null);
     }
 
     private static WalletReplica createReplica() {

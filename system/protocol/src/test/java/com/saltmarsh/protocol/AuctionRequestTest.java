@@ -147,7 +147,8 @@ class AuctionRequestTest implements Clock {
         slices.add(0, sliceMicros);
         sliceMicros = 0;
         var update = new StreamUpdate(List.of(), slices, new Amounts(), new Amounts(), 0, 0);
-        bidder.onMessage(gateway, new AuctionBatch(update, 3, 0, intervalNanos, getEpochMillis(), List.of(request)));
+        bidder.onMessage(
+                gateway, new AuctionBatch(update, 3, 0, intervalNanos, getEpochMillis(), false, List.of(request)));
         return gateway.takeMessages(ReplyBatch.class).getFirst().replies().getFirst();
     }
 }

@@ -119,7 +119,8 @@ class BidderFailureTest {
         byte[] body = ("{\"id\": 1, \"imp\": [" + impressions + "]}").getBytes(UTF_8);
         bidder.onMessage(
                 gateway,
-                new AuctionBatch(update, 3, 0, 0, 0, List.of(new AuctionRequest(ByteRange.wrap(body), 1, List.of()))));
+                new AuctionBatch(
+                        update, 3, 0, 0, 0, false, List.of(new AuctionRequest(ByteRange.wrap(body), 1, List.of()))));
         return gateway.takeMessages(ReplyBatch.class).getFirst().replies().getFirst();
     }
 }

@@ -99,11 +99,18 @@ public final class LocalCluster {
         start(Map.of());
     }
 
+    /** Keeps the cluster's pricer. */
+    public void start(Map<NodeRole, List<String>> nodeOptions) throws IOException, InterruptedException {
+        start(nodeOptions, /* pricerName= */ null);
+    }
+
     /**
      * Like {@link #start()}, and adds {@link ClusterManifest#nodeOptions} to each role's command. They are kept
-     * for later starts, and do not affect a node that is already running.
+     * for later starts, and do not affect a node that is already running. A {@code pricerName} becomes the cluster's pricer
+     * before any gateway starts.
      */
-    public synchronized void start(Map<NodeRole, List<String>> nodeOptions) throws IOException, InterruptedException {
+    public synchronized void start(Map<NodeRole, List<String>> nodeOptions, @Nullable String pricerName)
+            throws IOException, InterruptedException {
         try (FileChannel _ = lockDirectory()) {
             ClusterLayout layout = ClusterLayout.load(directory);
             List<ClusterNode> previousNodes = layout.getNodes();
@@ -115,10 +122,32 @@ public final class LocalCluster {
                     NodeProcesses.checkOptions(role, layout.createSampleCommand(role));
                 }
             }
+            if (pricerName != null) {
+                selectPricer(layout, pricerName);
+            }
             startNodes(layout, layout.getNodes());
             new LocalTokens(directory)
                     .repairTokens(layout.getNodes(NodeRole.WALLET).getFirst(), progress);
             layout.save();
+        }
+    }
+
+    private void selectPricer(ClusterLayout layout, String name) throws IOException, InterruptedException {
+        ClusterManifest previousManifest = readManifest();
+        List<ClusterNode> wallets = layout.getNodes(NodeRole.WALLET);
+        startNodes(layout, wallets);
+        try (AdminClient client = LocalTokens.createRecoveryClient(wallets.getFirst())) {
+            if (name.equals(client.getJson("/v1/pricer").path("name").textValue())) {
+                return;
+            }
+            List<ClusterNode> bidders = layout.getNodes(NodeRole.BIDDER);
+            if (selectStoppedNodes(bidders).size() < bidders.size()) {
+                previousManifest.write(directory);
+                throw new UsageException(
+                        "running bidders may lack the pricer %s, and would get no requests; first run: saltmarsh cluster down --data-dir %s"
+                                .formatted(name, directory));
+            }
+            var _ = client.setPricer(name);
         }
     }
 

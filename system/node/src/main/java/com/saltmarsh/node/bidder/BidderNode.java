@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Bidder} connected to its gateway, its witnesses and the wallet replicas. */
 public final class BidderNode implements AutoCloseable {
@@ -27,16 +28,28 @@ public final class BidderNode implements AutoCloseable {
     private final ServerSocket peerSocket;
     private final NodeInfo identity;
     private final IndexMatcher matcher;
+    private final @Nullable PricerThread pricer;
     private final Bidder bidder;
     private final ProtocolDriver driver;
     private final WalletDialer walletDialer;
 
     /** Listens for witnesses on {@code listenAddress}. {@code identityFactory} gets the bound port. */
     public BidderNode(
-            NodeContext context, Address listenAddress, IntFunction<NodeInfo> identityFactory, Timeouts timeouts)
+            NodeContext context,
+            Address listenAddress,
+            IntFunction<NodeInfo> identityFactory,
+            Timeouts timeouts,
+            @Nullable PricerJar pricerJar)
             throws IOException {
         transport = context.transport();
         var createdDriver = new CompletableFuture<ProtocolDriver>();
+        pricer = pricerJar == null
+                ? null
+                : new PricerThread(
+                        pricerJar::createPricer,
+                        context.loop(),
+                        task -> createdDriver.join().execute(task),
+                        PricerThread.HANG_TIMEOUT);
         var serverIdentity = new CompletableFuture<ServerIdentity>();
         peerSocket = transport.listen(
                 listenAddress,
@@ -45,30 +58,18 @@ public final class BidderNode implements AutoCloseable {
         identity = identityFactory.apply(peerSocket.getPort());
         serverIdentity.complete(new ServerIdentity(identity.name(), identity.peerAddress()));
         matcher = new IndexMatcher(identity.incarnation());
-        bidder = new Bidder(identity, timeouts, new SystemClock(), matcher, this::dialPeer, context.events());
+        bidder = new Bidder(identity, timeouts, new SystemClock(), matcher, pricer, this::dialPeer, context.events());
         driver = new ProtocolDriver(context.loop(), bidder);
         createdDriver.complete(driver);
         walletDialer = WalletDialer.create(context, driver);
-        driver.addGauge(
-                context.registry(),
-                "saltmarsh_bidder_ready",
-                "1 if the bidder takes requests",
-                () -> bidder.isReady() ? 1 : 0);
-        driver.addGauge(
-                context.registry(),
-                "saltmarsh_bidder_retained_offers",
-                "Offers kept until the wallet and the backup have them",
-                bidder::getRetainedOfferCount);
-        driver.addGauge(
-                context.registry(),
-                "saltmarsh_bidder_witnessed_offers",
-                "Offers of other bidders that this one keeps as a witness",
-                bidder::getWitnessedOfferCount);
-        driver.addGauge(
-                context.registry(),
-                "saltmarsh_catalog_version",
-                "The latest campaign revision on this node",
-                bidder::getCatalogVersion);
+        var metrics = new BidderMetrics(context.registry(), driver);
+        metrics.addBidderMetrics(bidder);
+        metrics.addPricerMetrics(pricer, bidder.getCounters());
+    }
+
+    /** Returns an empty string if the bidder has no pricer. */
+    public String getPricerName() {
+        return pricer == null ? "" : pricer.getName();
     }
 
     public long getIncarnation() {
@@ -113,6 +114,9 @@ public final class BidderNode implements AutoCloseable {
     public void close() {
         walletDialer.close();
         peerSocket.close();
+        if (pricer != null) {
+            pricer.close();
+        }
         driver.stopPolling();
     }
 

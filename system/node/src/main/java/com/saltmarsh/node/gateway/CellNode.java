@@ -193,6 +193,16 @@ public final class CellNode implements AutoCloseable {
                 () -> cell.getStatus().blockedStreamCount());
         driver.addGauge(
                 registry,
+                "saltmarsh_gateway_bidders_lacking_pricer",
+                "Bidders that get no requests, because they lack the cluster's pricer",
+                () -> cell.getStatus().lackingPricerCount());
+        driver.addGauge(
+                registry,
+                "saltmarsh_gateway_required_bidders",
+                "Standalone bidders that the offered requests need at 50% utilization; at least 3",
+                () -> cell.getStatus().requiredBidderCount());
+        driver.addGauge(
+                registry,
                 "saltmarsh_gateway_in_flight_requests",
                 "Unanswered bid requests",
                 () -> cell.getStatus().inFlightRequestCount());

@@ -3,6 +3,7 @@ package com.saltmarsh.node.wallet;
 import com.saltmarsh.admin.AdminApi;
 import com.saltmarsh.admin.GatewayStatusApi;
 import com.saltmarsh.admin.NodeTokens;
+import com.saltmarsh.admin.PricerApi;
 import com.saltmarsh.admin.ReceiptApi;
 import com.saltmarsh.admin.ReplicaAdministrator;
 import com.saltmarsh.admin.ReplicaApi;
@@ -150,6 +151,7 @@ public final class WalletNode {
         adminApi.addRoutes(router);
         adminApi.startSamplingSpend();
         new TimeApi(wallet, raftConfig.address(), wallet::measureClockOffsets).addRoutes(router);
+        new PricerApi(wallet).addRoutes(router);
         new UpgradeApi(wallet).addRoutes(router);
         receiptApi.addRoutes(router);
         receiptApi.startLeaderTasks(wallet.getLog()::isLeading, process.getRegistry());

@@ -7,6 +7,7 @@ import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
+import com.saltmarsh.protocol.ledger.AdminCommand.SetPricer;
 import com.saltmarsh.protocol.ledger.Command;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.wallet.WalletReplica;
@@ -45,6 +46,10 @@ final class MemoryWallet implements WalletConnection.Handler {
                 null,
                 campaigns.get(editNumber / 3 % campaigns.size()).targeting(),
                 campaigns.get(editNumber / 2 % campaigns.size()).creatives())));
+    }
+
+    void setPricer(String name) {
+        commitCommand(new SetPricer(name, 0));
     }
 
     private void putCampaigns(List<Campaign> newCampaigns) {

@@ -5,6 +5,7 @@ import com.saltmarsh.node.Halt;
 import com.saltmarsh.node.HeapSizer;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.NodeProcess;
+import com.saltmarsh.node.bidder.PricerJar;
 import com.saltmarsh.node.gateway.GatewayNode;
 import com.saltmarsh.os.BackgroundPriority;
 import com.saltmarsh.protocol.cell.Caller;
@@ -27,6 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,8 +90,9 @@ public final class WarmUp {
     }
 
     /** Returns early once {@code hasOutage} holds, but not before {@link #OUTAGE_TIME_LIMIT}. */
-    public void warmBidder(NodeContext context, BooleanSupplier hasOutage) throws InterruptedException {
-        runUntilOutage(traffic -> runBidderStage(context, traffic), hasOutage);
+    public void warmBidder(NodeContext context, @Nullable PricerJar pricerJar, BooleanSupplier hasOutage)
+            throws InterruptedException {
+        runUntilOutage(traffic -> runBidderStage(context, pricerJar, traffic), hasOutage);
     }
 
     /** Returns early once {@code hasOutage} holds, but not before {@link #OUTAGE_TIME_LIMIT}. */
@@ -120,7 +123,7 @@ public final class WarmUp {
         }
     }
 
-    private int runBidderStage(NodeContext context, WarmUpTraffic traffic)
+    private int runBidderStage(NodeContext context, @Nullable PricerJar pricerJar, WarmUpTraffic traffic)
             throws IOException, InterruptedException, TimeoutException {
         var caller = new ReleasingCaller(new Semaphore(MAX_IN_FLIGHT_REQUESTS));
         try (var cluster = new WarmUpCluster(
@@ -129,6 +132,7 @@ public final class WarmUp {
                 Durability.LOCAL,
                 WarmUpCluster.DEADLINE,
                 BIDDER_COUNT,
+                pricerJar,
                 DiscardingReceiptLog::new)) {
             return runRounds(cluster, duration, minRoundCount, () -> {
                 for (byte[] body : traffic.bodies()) {
@@ -190,7 +194,13 @@ public final class WarmUp {
         Path storeDirectory = directory.resolve(UUID.randomUUID().toString());
         try (ReceiptNode receipts = ReceiptNode.open(storeDirectory, process.getTls(), new PrometheusRegistry());
                 var cluster = new WarmUpCluster(
-                        context, traffic.campaigns(), durability, stage.deadline(), BIDDER_COUNT, receipts::startLog);
+                        context,
+                        traffic.campaigns(),
+                        durability,
+                        stage.deadline(),
+                        BIDDER_COUNT,
+                        /* pricerJar= */ null,
+                        receipts::startLog);
                 var gateway = new GatewayNode(
                         cluster.createContext(),
                         cluster.getCell(),

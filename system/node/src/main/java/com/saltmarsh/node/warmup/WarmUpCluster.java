@@ -7,6 +7,7 @@ import com.saltmarsh.node.StreamConnection;
 import com.saltmarsh.node.TokenRequester;
 import com.saltmarsh.node.WalletConnection;
 import com.saltmarsh.node.bidder.BidderNode;
+import com.saltmarsh.node.bidder.PricerJar;
 import com.saltmarsh.node.gateway.CellNode;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.cell.CellConfig;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A wallet, a cell and bidders inside this process, on the node's event loop and on loopback sockets. Their transport
@@ -61,6 +63,7 @@ final class WarmUpCluster implements AutoCloseable {
             Durability durability,
             Duration deadline,
             int bidderCount,
+            @Nullable PricerJar pricerJar,
             BiFunction<Executor, LogListener, ReceiptLog> logFactory)
             throws IOException {
         this.nodeContext = nodeContext;
@@ -94,7 +97,12 @@ final class WarmUpCluster implements AutoCloseable {
                             "",
                             new Address(ANY_LOOPBACK_PORT.host(), port).toString(),
                             ""),
-                    TIMEOUTS));
+                    TIMEOUTS,
+                    // One instance of a model suffices, so the others are only witnesses.
+                    index == 0 ? pricerJar : null));
+        }
+        if (pricerJar != null) {
+            wallet.setPricer(bidders.getFirst().getPricerName());
         }
         bidders.forEach(BidderNode::joinCluster);
     }

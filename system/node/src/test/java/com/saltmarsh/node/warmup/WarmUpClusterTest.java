@@ -57,6 +57,7 @@ class WarmUpClusterTest {
                 durability,
                 WarmUpCluster.DEADLINE,
                 WarmUp.BIDDER_COUNT,
+                /* pricerJar= */ null,
                 DiscardingReceiptLog::new)) {
             NodeContext context = cluster.createContext();
             var gateway = new GatewayNode(

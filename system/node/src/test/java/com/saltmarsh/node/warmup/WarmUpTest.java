@@ -36,7 +36,8 @@ class WarmUpTest {
                     Thread.sleep(RECOVERY_LIMIT);
                     return null;
                 });
-                new WarmUp(Duration.ofMillis(500)).warmBidder(context, /* hasOutage= */ () -> true);
+                new WarmUp(Duration.ofMillis(500))
+                        .warmBidder(context, /* pricerJar= */ null, /* hasOutage= */ () -> true);
             });
         } finally {
             loop.shutdownGracefully();

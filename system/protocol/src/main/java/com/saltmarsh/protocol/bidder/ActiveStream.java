@@ -23,9 +23,11 @@ import com.saltmarsh.protocol.message.StreamMessage.StreamSwitched;
 import com.saltmarsh.protocol.message.WitnessMessage.ActiveWitnesses;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.Ranking;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The bidder's end of the stream on which it takes requests. */
 final class ActiveStream {
@@ -39,6 +41,8 @@ final class ActiveStream {
 
     private final LocalWallet wallet;
     private final EarlyGrantRequester grants;
+    private final @Nullable PricingQueue pricing;
+    private final BidderCounters counters;
     private final CatalogFollower catalog;
     private final Ticker ticker;
     private final AuctionDeadline deadline;
@@ -57,6 +61,8 @@ final class ActiveStream {
             Connection connection,
             WalletLink walletLink,
             Matcher matcher,
+            @Nullable PricingQueue pricing,
+            BidderCounters counters,
             CatalogFollower catalog,
             Ticker ticker,
             Clock clock,
@@ -67,12 +73,15 @@ final class ActiveStream {
         this.publisher = new OfferPublisher(retainedOffers);
         this.grants = new EarlyGrantRequester(assignment.leaseId(), walletLink);
         this.wallet = new LocalWallet(matcher, retainedOffers, grants, listener);
+        this.pricing = pricing;
+        this.counters = counters;
         this.catalog = catalog;
         this.ticker = ticker;
         this.deadline = new AuctionDeadline(clock);
         matcher.setDeadlineCheck(deadline::isExpired);
         this.lastContactNanos = ticker.getRunningNanos();
-        connection.send(new StreamHello(assignment.leaseId(), assignment.streamId(), bidder));
+        connection.send(new StreamHello(
+                assignment.leaseId(), assignment.streamId(), bidder, pricing == null ? "" : pricing.getPricerName()));
         catalog.requestChanges(connection);
     }
 
@@ -96,6 +105,11 @@ final class ActiveStream {
     private void runAuctions(AuctionBatch batch) {
         deadline.startBatch(batch.intervalNanos());
         wallet.applyUpdate(batch.update());
+        if (pricing != null && (batch.usesPricer() || !pricing.isEmpty())) {
+            pricing.addBatch(batch, deadline);
+            answerPricedBatches();
+            return;
+        }
         grants.startBatch(batch.grantTimeoutNanos());
         List<AuctionReply> replies = new ArrayList<>(batch.requests().size());
         for (AuctionRequest request : batch.requests()) {
@@ -105,9 +119,33 @@ final class ActiveStream {
                             : wallet.runAuction(request, deadline, batch.candidateLimit(), batch.timeMillis()));
         }
         deadline.finishBatch();
+        sendReplies(replies, deadline.getQueueNanos(), deadline.getServiceNanos());
+    }
+
+    /** Returns the delay until a batch must be answered without the pricer. */
+    long answerPricedBatches() {
+        if (pricing == null) {
+            return Long.MAX_VALUE;
+        }
+        PricingQueue.PricedBatch batch;
+        while ((batch = pricing.takeBatch(wallet::isPayable)) != null) {
+            grants.startBatch(batch.grantTimeoutNanos());
+            List<AuctionReply> replies = new ArrayList<>(batch.rankings().size());
+            for (Ranking ranking : batch.rankings()) {
+                replies.add(
+                        fenced
+                                ? new NoOffer(NoBidReason.UNAVAILABLE)
+                                : wallet.createOffers(ranking, batch.timeMillis()));
+            }
+            sendReplies(replies, batch.queueNanos(), batch.serviceNanos());
+        }
+        return pricing.getNanosUntilDeadline();
+    }
+
+    private void sendReplies(List<AuctionReply> replies, long queueNanos, long serviceNanos) {
+        counters.recordBatch(replies.size(), serviceNanos);
         grants.sendBatch();
-        connection.send(new ReplyBatch(
-                retainedOffers.getDecidedSequence(), deadline.getQueueNanos(), deadline.getServiceNanos(), replies));
+        connection.send(new ReplyBatch(retainedOffers.getDecidedSequence(), queueNanos, serviceNanos, replies));
         // The gateway stores these offers while the bidder works on the next batch.
         connection.flush();
         publisher.sendOffers();
@@ -138,7 +176,9 @@ final class ActiveStream {
     void close() {
         connection.close();
         publisher.close();
-
+        if (pricing != null) {
+            pricing.clearBatches();
+        }
         wallet.clearExhaustion();
     }
 

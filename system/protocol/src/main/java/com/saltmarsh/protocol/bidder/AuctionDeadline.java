@@ -39,6 +39,16 @@ final class AuctionDeadline {
         return previousLatencyNanos - queueNanos;
     }
 
+    /** Returns when the batch is estimated to have reached the bidder's machine. */
+    long getArrivalNanos() {
+        return batchStartNanos - queueNanos;
+    }
+
+    /** Returns when the current request expires. */
+    long getExpiryNanos() {
+        return getArrivalNanos() + timeoutNanos;
+    }
+
     void startRequest(long newTimeoutNanos) {
         timeoutNanos = newTimeoutNanos;
     }

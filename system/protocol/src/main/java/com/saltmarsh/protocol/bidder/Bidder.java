@@ -61,6 +61,8 @@ public final class Bidder implements ProtocolNode {
     private final Timeouts timeouts;
     private final Clock clock;
     private final Matcher matcher;
+    private final @Nullable PricingQueue pricing;
+    private final BidderCounters counters;
     private final Function<String, Connection> dialer;
     private final EventListener listener;
     private final Ticker ticker;
@@ -92,6 +94,7 @@ public final class Bidder implements ProtocolNode {
     /** The drain began without a stream, so the wallet may be committing one that only this process can report. */
     private boolean assignmentExpected;
 
+    /** Creates a bidder without a pricer. */
     public Bidder(
             NodeInfo node,
             Timeouts timeouts,
@@ -99,10 +102,23 @@ public final class Bidder implements ProtocolNode {
             Matcher matcher,
             Function<String, Connection> dialer,
             EventListener listener) {
+        this(node, timeouts, clock, matcher, /* pricer= */ null, dialer, listener);
+    }
+
+    public Bidder(
+            NodeInfo node,
+            Timeouts timeouts,
+            Clock clock,
+            Matcher matcher,
+            @Nullable PricerExecutor pricer,
+            Function<String, Connection> dialer,
+            EventListener listener) {
         this.node = node;
         this.timeouts = timeouts;
         this.clock = clock;
         this.matcher = matcher;
+        this.counters = new BidderCounters(clock.getNanos());
+        this.pricing = pricer == null ? null : new PricingQueue(pricer, matcher, clock, counters, listener);
         this.dialer = dialer;
         this.listener = listener;
         this.ticker = new Ticker(clock, Ticker.IDLE_INTERVAL_NANOS);
@@ -116,6 +132,9 @@ public final class Bidder implements ProtocolNode {
     private void putCampaign(CatalogEntry entry) {
         try {
             matcher.putCampaign(entry);
+            if (pricing != null) {
+                pricing.putCampaign(entry);
+            }
         } catch (RuntimeException exception) {
             listener.onFailure("cannot index campaign id=" + entry.definition().id(), exception);
         }
@@ -236,6 +255,8 @@ public final class Bidder implements ProtocolNode {
                         dialer.apply(assignment.gatewayAddress()),
                         wallet,
                         matcher,
+                        pricing,
+                        counters,
                         catalog,
                         ticker,
                         clock,
@@ -266,13 +287,15 @@ public final class Bidder implements ProtocolNode {
             stream.updateContactTime();
         }
         if (hasTicked) {
+            counters.onTick(clock.getNanos());
             runTick();
         }
+        long pricingNanos = stream == null ? Long.MAX_VALUE : stream.answerPricedBatches();
         boolean hasCopyBacklog = stream != null && stream.publisher.sendOffers();
         if (catalog.applyEntries(CATALOG_ENTRIES_PER_POLL) || hasCopyBacklog) {
             return 0;
         }
-        return ticker.getNanosUntilTick(getTickIntervalNanos());
+        return Math.min(pricingNanos, ticker.getNanosUntilTick(getTickIntervalNanos()));
     }
 
     private long getTickIntervalNanos() {
@@ -355,6 +378,10 @@ public final class Bidder implements ProtocolNode {
 
     public boolean isReady() {
         return !draining && stream != null && stream.isReady() && !stream.isBlocked();
+    }
+
+    public BidderCounters getCounters() {
+        return counters;
     }
 
     public long getCatalogVersion() {

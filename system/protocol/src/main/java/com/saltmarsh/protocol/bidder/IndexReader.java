@@ -14,6 +14,7 @@ import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.StoredBid;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,12 @@ public sealed class IndexReader implements RequestMatcher permits IndexMatcher {
                 cursor.creativeIndex(),
                 cursor.priceMicros(),
                 cursor.dealId());
+    }
+
+    @Override
+    public PriceLimits getPriceLimits() {
+        MatchCursor current = Objects.requireNonNull(cursor);
+        return new PriceLimits(current.findFloorMicros(), current.findMaxPriceMicros());
     }
 
     @Override

@@ -13,6 +13,7 @@ import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Offer;
 import com.saltmarsh.protocol.model.Ranking;
 import com.saltmarsh.protocol.model.RefusedPrice;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -29,7 +30,9 @@ final class LocalWallet {
     /** A balance is negative while a recall has overtaken offers that the gateway has not seen yet. */
     private final LongColumn slices = new LongColumn();
 
-    private final BitSet exhaustedCampaigns = new BitSet();
+    /** See {@link RefusedPrice}. */
+    private final Int2LongOpenHashMap refusedPrices = new Int2LongOpenHashMap();
+
     /** The gateway may take these slices back again while an offer is in flight, so funded offers list runners-up too. */
     private final BitSet recalledCampaigns = new BitSet();
 
@@ -52,24 +55,29 @@ final class LocalWallet {
             }
         });
         update.exhaustionChanges().forEach((campaignIndex, priceMicros) -> {
-            exhaustedCampaigns.set(campaignIndex, priceMicros != RefusedPrice.NONE);
+            if (priceMicros == RefusedPrice.NONE) {
+                refusedPrices.remove(campaignIndex);
+            } else {
+                refusedPrices.put(campaignIndex, priceMicros);
+            }
             matcher.setRefusedPrice(campaignIndex, priceMicros);
         });
     }
 
     /** The matcher outlives the stream, and the next gateway sends its own list of exhausted campaigns. */
     void clearExhaustion() {
-        exhaustedCampaigns.stream().forEach(campaignIndex -> matcher.setRefusedPrice(campaignIndex, RefusedPrice.NONE));
+        refusedPrices.keySet().forEach(campaignIndex -> matcher.setRefusedPrice(campaignIndex, RefusedPrice.NONE));
+    }
+
+    /** Returns false if the cell and the wallet have refused the candidate's price. */
+    boolean isPayable(Candidate candidate) {
+        return RefusedPrice.canPay(refusedPrices.get(candidate.campaignIndex()), candidate.priceMicros());
     }
 
     AuctionReply runAuction(AuctionRequest auction, AuctionDeadline deadline, int candidateLimit, long epochMillis) {
         deadline.startRequest(auction.timeoutNanos());
         if (deadline.isExpired()) {
             return new NoOffer(NoBidReason.TIMEOUT);
-        }
-        if (epochMillis / RECALL_PERIOD_MILLIS != recallPeriod) {
-            recallPeriod = epochMillis / RECALL_PERIOD_MILLIS;
-            recalledCampaigns.clear();
         }
         Ranking ranking = auction.ranking();
         if (ranking == null || lacksRunnersUp(ranking)) {
@@ -104,6 +112,10 @@ final class LocalWallet {
 
     /** Debits each winner that its slice can fund, and retains the offers. */
     AuctionReply createOffers(Ranking ranking, long epochMillis) {
+        if (epochMillis / RECALL_PERIOD_MILLIS != recallPeriod) {
+            recallPeriod = epochMillis / RECALL_PERIOD_MILLIS;
+            recalledCampaigns.clear();
+        }
         List<Ranking.Impression> impressions = ranking.impressions();
         if (impressions.isEmpty()) {
             String error = ranking.error();

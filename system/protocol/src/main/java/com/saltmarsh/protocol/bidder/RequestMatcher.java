@@ -38,6 +38,9 @@ public interface RequestMatcher {
     @Nullable
     Candidate nextCandidate();
 
+    /** Returns the limits of the candidate that {@link #nextCandidate} has just returned. */
+    PriceLimits getPriceLimits();
+
     /** Returns whether a campaign that lacks the money is eligible for an impression that has no candidate. */
     boolean hasExhaustedMatch();
 }

@@ -21,12 +21,12 @@ final class ActiveLease {
     final LeaseLog log;
     final SpendReporter reporter;
     final StreamRouter router;
+    final CellAdmission admission;
     final ReceiptRecorder recorder;
     final RequestPipeline pipeline;
     final StreamTable streamTable;
     final WitnessTable witnessTable;
 
-    private final CellAdmission admission;
     private final OfferFunder funder;
     private final CellConfig config;
     private final Clock clock;
@@ -105,6 +105,7 @@ final class ActiveLease {
     }
 
     void applyReply(ReportReply reply) {
+        router.setPricerName(reply.pricerName());
         recorder.onReportAnswered(reporter.getReportAgeNanos());
         requiredCatalogVersion = Math.min(requiredCatalogVersion, reply.catalogVersion());
         if (reporter.isTimeCorrected()) {
@@ -123,6 +124,9 @@ final class ActiveLease {
 
     /** The gateway must have an embedded bidder. */
     EmbeddedState getEmbeddedState() {
+        if (router.hasPricer()) {
+            return EmbeddedState.OFF;
+        }
         BidderStream stream = streamTable.findEmbeddedStream();
         if (stream == null || stream.state != BidderStream.State.READY) {
             return EmbeddedState.STARTING;

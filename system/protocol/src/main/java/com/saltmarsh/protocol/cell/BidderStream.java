@@ -171,6 +171,7 @@ final class BidderStream {
                     grantTimeoutNanos,
                     intervalNanos,
                     log.getTimeMillis(),
+                    !activePricerName.isEmpty(),
                     auctions));
             connection.flush();
         }

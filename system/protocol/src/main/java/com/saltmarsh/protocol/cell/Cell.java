@@ -353,13 +353,15 @@ public final class Cell implements ProtocolNode {
 
     public CellStatus getStatus() {
         if (lease == null) {
-            return new CellStatus(0, 0, 0, 0, 0, catalog.getVersion(), 0, 0);
+            return new CellStatus(0, 0, 0, 0, 0, BidderDemand.MIN_BIDDER_COUNT, 0, catalog.getVersion(), 0, 0);
         }
         return new CellStatus(
                 lease.id,
                 lease.router.countRoutableStreams() - (getEmbeddedState() == EmbeddedState.SERVING ? 1 : 0),
                 lease.witnessTable.countDegradedStreams(),
                 lease.router.countBlockedStreams(),
+                lease.router.countStreamsLackingPricer(),
+                lease.admission.computeRequiredBidderCount(),
                 lease.pipeline.getInFlightCount(),
                 catalog.getVersion(),
                 lease.reporter.getReportAgeNanos(),

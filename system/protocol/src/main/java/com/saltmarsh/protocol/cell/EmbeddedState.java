@@ -2,7 +2,7 @@ package com.saltmarsh.protocol.cell;
 
 /** Whether a gateway's embedded bidder gets requests, or else why standalone bidders get them all. */
 public enum EmbeddedState {
-    /** The gateway was started without it. */
+    /** The gateway was started without it, or the cluster has a pricer. */
     OFF,
     /** It has no stream yet, or is loading the catalog. */
     STARTING,

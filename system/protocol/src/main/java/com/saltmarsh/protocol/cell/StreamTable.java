@@ -72,6 +72,7 @@ final class StreamTable {
             if (stream.firstStreamId == hello.streamId() && stream.state == BidderStream.State.ASSIGNED) {
                 stream.state = BidderStream.State.LOADING;
                 stream.bidder = hello.bidder();
+                stream.pricerName = hello.pricerName();
                 witnessTable.applyFloor(stream);
                 stream.connection = connection;
                 stream.catalogFeed = new CatalogFeed(connection, deltaCache, nowNanos);

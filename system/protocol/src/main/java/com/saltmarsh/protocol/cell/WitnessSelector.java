@@ -38,7 +38,12 @@ final class WitnessSelector {
                         candidate -> gateway.rankSharedFailure(candidate.getBidder()))
                 .thenComparing(candidate -> candidate.getSilenceNanos() > Timeouts.TICK_NANOS)
                 .thenComparing(candidate -> candidate.state != BidderStream.State.READY)
-                .thenComparingInt(candidate -> candidate.chain.witnessedStreamCount / STREAMS_PER_WITNESS);
+                .thenComparingInt(WitnessSelector::rankByLoad);
+    }
+
+    /** Bidders with a pricer all serve. A shared witness would handle every copy, and its pause would stop them all. */
+    private static int rankByLoad(BidderStream candidate) {
+        return candidate.chain.witnessedStreamCount / (candidate.pricerName.isEmpty() ? STREAMS_PER_WITNESS : 1);
     }
 
     void setFloor(CopyFloor floor) {

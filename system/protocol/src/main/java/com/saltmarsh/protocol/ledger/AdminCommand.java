@@ -259,4 +259,7 @@ public sealed interface AdminCommand extends Command {
 
     /** Lowers ledger time to {@code timeMillis}. It changes no account and no day. */
     record CorrectTime(long expectedCorrectionCount, long timeMillis) implements AdminCommand {}
+
+    /** Replaces the pricer of {@code expectedVersion}. An empty {@code name} selects the built-in prices. */
+    record SetPricer(String name, long expectedVersion) implements AdminCommand {}
 }

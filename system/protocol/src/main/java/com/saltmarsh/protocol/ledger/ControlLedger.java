@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.ledger;
 import com.saltmarsh.protocol.ledger.CommandResult.Applied;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
+import com.saltmarsh.protocol.model.ClusterPricer;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import java.util.List;
@@ -18,6 +19,7 @@ final class ControlLedger {
     private final LeaseTable leases;
     private final PruneRules pruneRules;
     private ArchiveIndex archiveIndex;
+    private ClusterPricer pricer;
 
     ControlLedger(LedgerSnapshot snapshot, EscrowLedger escrowLedger) {
         leases = escrowLedger.leases;
@@ -35,6 +37,22 @@ final class ControlLedger {
                 nodes,
                 dailySpendRules.advertiserRules);
         archiveIndex = snapshot.archiveIndex();
+        pricer = snapshot.pricer();
+    }
+
+    ClusterPricer getPricer() {
+        return pricer;
+    }
+
+    CommandResult setPricer(AdminCommand.SetPricer command) {
+        if (command.expectedVersion() != pricer.version()) {
+            return new Refused(
+                    Reason.VERSION_MISMATCH,
+                    "the cluster's pricer has version=%d, not expected_version=%d; read it again"
+                            .formatted(pricer.version(), command.expectedVersion()));
+        }
+        pricer = new ClusterPricer(command.name(), pricer.version() + 1);
+        return new Applied();
     }
 
     ArchiveIndex getArchiveIndex() {

@@ -3,6 +3,7 @@ package com.saltmarsh.protocol.ledger;
 import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Catalog;
+import com.saltmarsh.protocol.model.ClusterPricer;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -39,6 +40,7 @@ public record LedgerSnapshot(
         @Since(4) long nextAdjustmentId,
         @Since(4) Topology.Snapshot topology,
         @Since(4) LedgerTime time,
+        @Since(4) ClusterPricer pricer,
         @Since(4) int clusterVersion) {
     /** The newest version of the stored forms of the ledger: its snapshots, commands and backups. */
     public static final int FORMAT_VERSION = ClusterVersion.SUPPORTED.newest();
@@ -144,6 +146,7 @@ public record LedgerSnapshot(
                 0,
                 Topology.Snapshot.EMPTY,
                 LedgerTime.UNKNOWN,
+                ClusterPricer.NONE,
                 0);
     }
 

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.protocol.model.ClusterPricer;
 import com.saltmarsh.protocol.model.Extent;
 import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -73,6 +74,8 @@ public interface LedgerView {
      * pages after each query.
      */
     LedgerSnapshot captureQuerySnapshot();
+
+    ClusterPricer getPricer();
 
     /** Returns the active cluster version. Nothing of a later version may be stored or used. */
     int getClusterVersion();

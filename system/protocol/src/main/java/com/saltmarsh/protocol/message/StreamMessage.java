@@ -10,8 +10,8 @@ import java.util.List;
 
 /** Messages between a bidder and its gateway. One connection carries a stream, and then its successors. */
 public sealed interface StreamMessage extends Message {
-    /** The bidder's first message, which names a stream that the wallet has committed. */
-    record StreamHello(long leaseId, long streamId, NodeInfo bidder) implements StreamMessage {}
+    /** The bidder's first message, which names a stream that the wallet has committed. {@code pricerName} may be empty. */
+    record StreamHello(long leaseId, long streamId, NodeInfo bidder, String pricerName) implements StreamMessage {}
 
     /**
      * Gateway to bidder: unparsed requests. The bidder applies {@code update}, and answers with one {@link ReplyBatch}.
@@ -21,6 +21,7 @@ public sealed interface StreamMessage extends Message {
      * @param grantTimeoutNanos permits one grant batch with this timeout; 0 if the bidder must not ask the wallet
      * @param intervalNanos the time since the gateway sent the previous batch
      * @param timeMillis the gateway's ledger time, which decides whether a campaign has started or ended
+     * @param usesPricer whether the bidder's pricer sets the prices
      */
     record AuctionBatch(
             StreamUpdate update,
@@ -28,6 +29,7 @@ public sealed interface StreamMessage extends Message {
             long grantTimeoutNanos,
             long intervalNanos,
             long timeMillis,
+            boolean usesPricer,
             List<AuctionRequest> requests)
             implements StreamMessage, Writable {
         @Override
@@ -37,6 +39,7 @@ public sealed interface StreamMessage extends Message {
             output.writeLong(grantTimeoutNanos);
             output.writeLong(intervalNanos);
             output.writeLong(timeMillis);
+            output.writeBoolean(usesPricer);
             output.writeList(requests, AuctionRequest::write);
         }
 
@@ -47,6 +50,7 @@ public sealed interface StreamMessage extends Message {
                     input.readLong(),
                     input.readLong(),
                     input.readLong(),
+                    input.readBoolean(),
                     input.readList(AuctionRequest::read));
         }
     }

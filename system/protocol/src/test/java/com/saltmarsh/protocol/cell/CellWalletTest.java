@@ -187,7 +187,8 @@ class CellWalletTest {
                         1,
                         0,
                         CopyFloor.ONE_HOST,
-                        CopyFloor.ONE_HOST));
+                        CopyFloor.ONE_HOST,
+                        ""));
     }
 
     private static Amounts createAmounts(long micros) {

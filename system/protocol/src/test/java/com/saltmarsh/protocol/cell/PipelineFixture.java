@@ -43,7 +43,8 @@ abstract class PipelineFixture extends CellFixture implements Caller {
                 1,
                 0,
                 CopyFloor.ONE_HOST,
-                CopyFloor.ONE_HOST));
+                CopyFloor.ONE_HOST,
+                ""));
         stream.state = BidderStream.State.READY;
         streams.add(stream);
         var tuning = GatewayTuning.create(DEADLINE_NANOS);

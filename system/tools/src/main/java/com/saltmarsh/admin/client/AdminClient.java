@@ -109,6 +109,15 @@ public final class AdminClient implements AutoCloseable {
         return getJson("/v1/campaigns?page_size=1").required("list_version").asText();
     }
 
+    /** Selects the cluster's pricer, or the built-in prices if {@code name} is null. */
+    public JsonNode setPricer(@Nullable String name) throws IOException {
+        String target = "/v1/pricer?expected_version="
+                + getJson("/v1/pricer").path("version").asLong();
+        return name == null
+                ? sendJson("DELETE", target, Map.of())
+                : sendJson("PUT", target + "&name=" + encodeComponent(name), Map.of());
+    }
+
     /** Unregisters a node, unless it starts again first. Returns the cluster's description. */
     public JsonNode removeNode(String name, boolean isErased) throws IOException {
         // No node has version 0, so the server refuses a name that is not listed.
