@@ -2,6 +2,7 @@
 """Loads one gateway with client.c, and prints each step's goodput, latency and CPU time by thread.
 
 A step is RATE, RATE/SECONDS, or RATE/SECONDS/PROFILER_OPTIONS, which also profiles the gateway with async-profiler.
+In place of RATE, "wrk OPTIONS" replays the same requests in a closed loop, and "h2load OPTIONS" repeats the first.
 A step NAME=VALUE writes that line to the file that the JVM option -Dsaltmarsh.knobs names, for experimental builds.
 """
 
@@ -11,6 +12,7 @@ import json
 import os
 import re
 import shutil
+import ssl
 import subprocess
 import urllib.request
 from pathlib import Path
@@ -40,6 +42,32 @@ def read_thread_times(nodes: list[dict]) -> collections.Counter:
     return times
 
 
+def read_bid_count(gateway: dict, manifest: dict) -> float:
+    request = urllib.request.Request(gateway["http_url"] + "/metrics", headers={"Authorization": "Bearer " + manifest["admin_token"]})
+    metrics = urllib.request.urlopen(request, context=ssl._create_unverified_context()).read().decode()
+    return sum(map(float, re.findall(r"^saltmarsh_gateway_bids_total\S* (\S+)", metrics, re.MULTILINE)))
+
+
+def run_client(rate: str, seconds: str, url: str, options: argparse.Namespace, token: str) -> str:
+    """Runs h2load or wrk if `rate` starts with that name, and client.c otherwise."""
+    prefix = ["taskset", "-c", options.client_cpus]
+    requests = options.directory / "requests.ndjson"
+    thread_count = str(options.client_threads)
+    if rate.isdigit():
+        return subprocess.check_output(
+            [*prefix, options.directory / "client", url.rsplit(":", 1)[1], token, requests, rate, seconds,
+             str(options.connections), thread_count], text=True)
+    arguments = [*prefix, *rate.split(), "-t", thread_count, "-H", "Authorization: Bearer " + token, "-H", "Content-Type: application/json"]
+    if rate.startswith("wrk"):
+        output = subprocess.check_output(
+            [*arguments, "-d", seconds, "-s", DIRECTORY / "replay.lua", url + "/openrtb2/bid", "--", requests], text=True)
+        return output.splitlines()[-1]
+    body = options.directory / "body.json"
+    body.write_text(requests.open().readline())
+    output = subprocess.check_output([*arguments, "-D", seconds, "-d", body, url + "/openrtb2/bid"], text=True)
+    return "answers=" + re.search(r"([0-9]+)[.0-9]* req/s", output)[1]
+
+
 def run_step(step: str, options: argparse.Namespace, manifest: dict) -> None:
     if "=" in step.split("/")[0]:
         with open(options.directory / "knobs", "a") as knobs:
@@ -52,16 +80,14 @@ def run_step(step: str, options: argparse.Namespace, manifest: dict) -> None:
     load_agent = [JAVA_BIN / "jcmd", str(gateway["pid"]), "JVMTI.agent_load", os.environ.get("ASYNC_PROFILER", "")]
     if profile:
         subprocess.run([*load_agent, f'"start,{profile}"'], stdout=subprocess.DEVNULL)
+    bid_count = read_bid_count(gateway, manifest)
     before = read_thread_times(manifest["nodes"])
-    result = subprocess.check_output(
-        ["taskset", "-c", options.client_cpus, options.directory / "client", gateway["http_url"].rsplit(":", 1)[1],
-         manifest["bid_token"], options.directory / "requests.ndjson", rate, seconds, str(options.connections),
-         str(options.client_threads)], text=True)
+    result = run_client(rate, seconds, gateway["http_url"], options, manifest["bid_token"])
     times = read_thread_times(manifest["nodes"]) - before
     if profile:
         subprocess.run([*load_agent, f'"stop,collapsed,threads,file={options.directory}/profile.txt"'], stdout=subprocess.DEVNULL)
     answer_count = int(re.search(r"answers=(\d+)", result)[1]) * float(seconds)
-    print(rate, result.strip(), "|", *(f"{group}={nanos / answer_count / 1000:.3g}" for group, nanos in sorted(times.items())), flush=True)
+    print(rate, result.strip(), f"gateway_bids={(read_bid_count(gateway, manifest) - bid_count) / float(seconds):.0f}", "|", *(f"{group}={nanos / answer_count / 1000:.3g}" for group, nanos in sorted(times.items())), flush=True)
 
 
 def main() -> None:

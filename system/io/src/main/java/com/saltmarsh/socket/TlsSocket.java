@@ -98,6 +98,13 @@ final class TlsSocket implements DuplexSocket, SocketListener {
         while (position < end && !hasInputEnded) {
             if (pendingLength == 0) {
                 pendingArrivalNanos = arrivalNanos;
+                int recordLength = getRecordLength(bytes, position, end - position);
+                if (recordLength > MAX_ALERT_BYTES && recordLength <= end - position) {
+                    // The usual record needs no buffer of its connection, which would be a cache miss for each line.
+                    decryptRecord(bytes, position, recordLength);
+                    position += recordLength;
+                    continue;
+                }
             }
             int partLength = Math.min(end - position, getRecordLength() - pendingLength);
             if (pendingRecord.length < pendingLength + partLength) {
@@ -115,18 +122,26 @@ final class TlsSocket implements DuplexSocket, SocketListener {
         }
     }
 
-    /** Returns the length of the header until that is complete. The engine refuses an invalid header. */
     private int getRecordLength() {
-        if (pendingLength < HEADER_BYTES || pendingRecord[VERSION_OFFSET] != MAJOR_VERSION) {
+        return getRecordLength(pendingRecord, 0, pendingLength);
+    }
+
+    /** Returns the length of the header until that is complete. The engine refuses an invalid header. */
+    private static int getRecordLength(byte[] bytes, int start, int availableCount) {
+        if (availableCount < HEADER_BYTES || bytes[start + VERSION_OFFSET] != MAJOR_VERSION) {
             return HEADER_BYTES;
         }
         int length =
-                HEADER_BYTES + ((pendingRecord[LENGTH_OFFSET] & 0xff) << 8 | (pendingRecord[LENGTH_OFFSET + 1] & 0xff));
+                HEADER_BYTES + ((bytes[start + LENGTH_OFFSET] & 0xff) << 8 | (bytes[start + LENGTH_OFFSET + 1] & 0xff));
         return length <= MAX_RECORD_BYTES ? length : HEADER_BYTES;
     }
 
     private void decryptRecord() {
-        ByteBuffer record = input.loadSource(pendingRecord, 0, pendingLength);
+        decryptRecord(pendingRecord, 0, pendingLength);
+    }
+
+    private void decryptRecord(byte[] bytes, int offset, int length) {
+        ByteBuffer record = input.loadSource(bytes, offset, length);
         pendingLength = 0;
         try {
             do {

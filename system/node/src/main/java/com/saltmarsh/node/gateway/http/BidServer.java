@@ -52,6 +52,7 @@ public final class BidServer {
     final BidHandler handler;
     final int loopCount;
     final BodyMemory bodyMemory;
+    final HeadCache headCache = new HeadCache();
     final Set<HttpConnection> connections = new HashSet<>();
 
     /** Shared by all connections, and empty between calls. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection that speaks HTTP/1.1 or HTTP/1.0. Every connection starts as one. */
 final class Http1Connection extends HttpConnection implements Http1Decoder.Listener {
-    private final Http1Decoder decoder = new Http1Decoder(this);
+    private final Http1Decoder decoder;
     private final ResponseQueue responses;
 
     /** The request whose content is being decoded, unless it follows the connection's last request. */
@@ -18,6 +18,7 @@ final class Http1Connection extends HttpConnection implements Http1Decoder.Liste
 
     Http1Connection(BidServer server, DuplexSocket socket) {
         super(server, socket);
+        decoder = new Http1Decoder(this, server.headCache);
         responses = new ResponseQueue(this);
     }
 

@@ -44,6 +44,7 @@ final class Http1Decoder {
     }
 
     private final Listener listener;
+    private final HeadCache headCache;
     private State state = State.BETWEEN_REQUESTS;
     private boolean isFirstRequest = true;
     private long requestArrivalNanos;
@@ -53,7 +54,11 @@ final class Http1Decoder {
     /** The rest of the body or chunk, or the limit of the remaining lines of this state, with their line ends. */
     private long remainingBytes;
 
-    Http1Decoder(Listener listener) {
+    /** Where the current head starts in the current input; -1 if it started in an earlier one. */
+    private int headStart = -1;
+
+    Http1Decoder(Listener listener, HeadCache headCache) {
+        this.headCache = headCache;
         this.listener = listener;
     }
 
@@ -80,9 +85,10 @@ final class Http1Decoder {
     void decodeInput(byte[] bytes, int offset, int length, long arrivalNanos) throws RequestRefusal {
         int end = offset + length;
         int position = offset;
+        headStart = -1;
         while (position < end) {
             position = switch (state) {
-                case BETWEEN_REQUESTS -> skipEmptyLine(bytes, position, arrivalNanos);
+                case BETWEEN_REQUESTS -> startRequest(bytes, position, end, arrivalNanos);
                 case BODY, CHUNK -> readContent(bytes, position, end);
                 case REQUEST_LINE, HEADER, CHUNK_LINE, CHUNK_END, TRAILER -> readLine(bytes, position, end);
                 case ENDED -> end;
@@ -91,11 +97,19 @@ final class Http1Decoder {
     }
 
     /** Some clients send an empty line after a body, which does not start a request. */
-    private int skipEmptyLine(byte[] bytes, int position, long arrivalNanos) {
+    private int startRequest(byte[] bytes, int position, int end, long arrivalNanos) {
         if (bytes[position] == '\r' || bytes[position] == '\n') {
             return position + 1;
         }
         requestArrivalNanos = arrivalNanos;
+        HeadCache.Match match = headCache.findHead(bytes, position, end);
+        if (match != null) {
+            isFirstRequest = false;
+            enterState(State.BODY, match.head().contentLength());
+            submitHead(match.head(), match.persistence(), bytes);
+            return match.end();
+        }
+        headStart = position;
         enterState(State.REQUEST_LINE, MAX_REQUEST_LINE_BYTES + CRLF_BYTES);
         return position;
     }
@@ -164,7 +178,7 @@ final class Http1Decoder {
                 if (start < end) {
                     Objects.requireNonNull(head).parseHeader(line, start, end);
                 } else {
-                    finishHead(Objects.requireNonNull(head), line);
+                    finishHead(Objects.requireNonNull(head), line, end + CRLF_BYTES);
                 }
             }
             case CHUNK_LINE -> {
@@ -186,7 +200,7 @@ final class Http1Decoder {
         }
     }
 
-    private void finishHead(Http1HeadParser parser, byte[] line) throws RequestRefusal {
+    private void finishHead(Http1HeadParser parser, byte[] line, int headEnd) throws RequestRefusal {
         RequestHead requestHead = parser.createHead();
         head = null;
         if (parser.isChunked()) {
@@ -194,7 +208,15 @@ final class Http1Decoder {
         } else {
             enterState(State.BODY, requestHead.contentLength());
         }
-        listener.onHead(requestHead, parser.getPersistence());
+        if (headStart >= 0 && parser.getLengthLineEnd() >= 0) {
+            headCache.addHead(
+                    line, headStart, parser.getLengthLineEnd(), headEnd, requestHead, parser.getPersistence());
+        }
+        submitHead(requestHead, parser.getPersistence(), line);
+    }
+
+    private void submitHead(RequestHead requestHead, Persistence persistence, byte[] line) {
+        listener.onHead(requestHead, persistence);
         if (state == State.BODY && remainingBytes == 0) {
             readContent(line, 0, 0);
         }

@@ -58,6 +58,7 @@ final class Http1HeadParser {
     private @Nullable String contentType;
     private @Nullable String contentEncoding;
     private long contentLength = -1;
+    private int lengthLineEnd = -1;
     private int hostCount;
     private boolean isChunked;
     private boolean expectsContinue;
@@ -88,6 +89,7 @@ final class Http1HeadParser {
         for (Header header : Header.ALL) {
             if (header.hasName(line, start, nameEnd)) {
                 setHeader(header, decodeText(line, nameEnd + 1, end).trim());
+                lengthLineEnd = header == Header.CONTENT_LENGTH ? end : lengthLineEnd;
                 return;
             }
         }
@@ -140,6 +142,11 @@ final class Http1HeadParser {
                 contentEncoding,
                 Math.max(0, contentLength),
                 expectsContinue);
+    }
+
+    /** Returns the index of the end of the {@code Content-Length} line in that line's array, or -1. */
+    int getLengthLineEnd() {
+        return lengthLineEnd;
     }
 
     boolean isChunked() {

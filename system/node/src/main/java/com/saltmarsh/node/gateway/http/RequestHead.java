@@ -14,4 +14,8 @@ record RequestHead(
         @Nullable String contentType,
         @Nullable String contentEncoding,
         long contentLength,
-        boolean expectsContinue) {}
+        boolean expectsContinue) {
+    RequestHead withContentLength(long newLength) {
+        return new RequestHead(method, target, authorization, contentType, contentEncoding, newLength, expectsContinue);
+    }
+}

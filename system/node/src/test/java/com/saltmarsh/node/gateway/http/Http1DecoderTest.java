@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,6 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class Http1DecoderTest {
     private static final int INPUT_COUNT = Integer.getInteger("fuzzCount", 20_000);
     private static final String REFUSAL = "refusal";
+
+    /** Shared, so that the second decoding of an input finds the heads of the first. */
+    private static final HeadCache HEAD_CACHE = new HeadCache();
+
     private static final String LINE = "POST /openrtb2/bid HTTP/1.1\r\nHost: a\r\n";
     private static final List<String> HEADERS = List.of(
             "Authorization: Bearer secret",
@@ -76,6 +81,27 @@ class Http1DecoderTest {
                     .hasSize(4)
                     .doesNotContain(REFUSAL)
                     .isEqualTo(decodeWithNetty(input));
+        }
+    }
+
+    @Test
+    void decodesDamagedCopyOfCachedHeadAsWithoutTheCache() {
+        var random = new Random(3);
+        String head = LINE + "Authorization: Bearer secret\r\nContent-Length: 2\r\nExpect: 100-Continue\r\n\r\n";
+        for (int position = 0; position < head.length(); position++) {
+            for (String insertion : INSERTIONS) {
+                for (int removedCount = 0; removedCount <= 1; removedCount++) {
+                    String input = new StringBuilder(head).replace(position, position + removedCount, insertion) + "{}";
+                    var cache = new HeadCache();
+                    decodeInput(head + "{}", cache, () -> Integer.MAX_VALUE);
+
+                    assertThat(cache.findHead(head.getBytes(ISO_8859_1), 0, head.length()))
+                            .isNotNull();
+                    assertThat(decodeInput(input, cache, () -> Integer.MAX_VALUE))
+                            .as(input)
+                            .isEqualTo(decodeInput(input, new HeadCache(), () -> 1 + random.nextInt(8)));
+                }
+            }
         }
     }
 
@@ -166,33 +192,39 @@ class Http1DecoderTest {
 
     /** Returns each head, each complete body, and any refusal. */
     private static List<String> decodeInParts(String input, Random random) {
+        int maxLength = 1 << random.nextInt(10);
+        return decodeInput(input, HEAD_CACHE, () -> 1 + random.nextInt(maxLength));
+    }
+
+    private static List<String> decodeInput(String input, HeadCache cache, IntSupplier partLength) {
         List<String> events = new ArrayList<>();
         var body = new StringBuilder();
-        var decoder = new Http1Decoder(new Http1Decoder.Listener() {
-            @Override
-            public void onHead(RequestHead head, Persistence persistence) {
-                events.add(head + " keepAlive=" + (persistence != Persistence.CLOSE));
-                body.setLength(0);
-            }
+        var decoder = new Http1Decoder(
+                new Http1Decoder.Listener() {
+                    @Override
+                    public void onHead(RequestHead head, Persistence persistence) {
+                        events.add(head + " keepAlive=" + (persistence != Persistence.CLOSE));
+                        body.setLength(0);
+                    }
 
-            @Override
-            public void onContent(byte[] bytes, int offset, int length, boolean isLast) {
-                body.append(new String(bytes, offset, length, ISO_8859_1));
-                if (isLast) {
-                    events.add("body=" + body);
-                }
-            }
+                    @Override
+                    public void onContent(byte[] bytes, int offset, int length, boolean isLast) {
+                        body.append(new String(bytes, offset, length, ISO_8859_1));
+                        if (isLast) {
+                            events.add("body=" + body);
+                        }
+                    }
 
-            @Override
-            public void onHttp2Preface(byte[] bytes, int offset, int length) {
-                throw new AssertionError("the input has no preface");
-            }
-        });
+                    @Override
+                    public void onHttp2Preface(byte[] bytes, int offset, int length) {
+                        throw new AssertionError("the input has no preface");
+                    }
+                },
+                cache);
         byte[] bytes = input.getBytes(ISO_8859_1);
-        int maxLength = 1 << random.nextInt(10);
         try {
             for (int offset = 0; offset < bytes.length; ) {
-                int length = Math.min(bytes.length - offset, 1 + random.nextInt(maxLength));
+                int length = Math.min(bytes.length - offset, partLength.getAsInt());
                 decoder.decodeInput(bytes, offset, length, 0);
                 offset += length;
             }
