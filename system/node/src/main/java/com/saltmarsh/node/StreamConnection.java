@@ -21,6 +21,7 @@ public final class StreamConnection implements Connection, ConnectionListener {
     private final ProtocolDriver driver;
     private final WireWriter frame = new WireWriter();
     private @Nullable FramedConnection socket;
+ private boolean hasSentSinceFrame;
 
     public StreamConnection(ProtocolDriver driver) {
         this.driver = driver;
@@ -36,6 +37,7 @@ public final class StreamConnection implements Connection, ConnectionListener {
     @Override
     public void send(Message message) {
         Objects.requireNonNull(socket).sendValue(MessageCodec.INSTANCE, message, frame);
+        hasSentSinceFrame = true;
     }
 
     @Override
@@ -61,10 +63,11 @@ public final class StreamConnection implements Connection, ConnectionListener {
     @Override
     public void onFrame(FramedConnection connection, byte[] bytes, int offset, int length) {
         Message message = FramedConnection.readValue(MessageCodec.INSTANCE, bytes, offset, length);
-        // The kernel resets the option after each pause in the traffic.
-        if (message instanceof OfferCopy || message instanceof CopyAck) {
+        // The kernel resets the option after each pause in the traffic, and needs none while both ends send.
+        if (!hasSentSinceFrame && (message instanceof OfferCopy || message instanceof CopyAck)) {
             connection.delayAcknowledgements();
         }
+        hasSentSinceFrame = false;
         driver.deliverMessage(this, message);
     }
 
