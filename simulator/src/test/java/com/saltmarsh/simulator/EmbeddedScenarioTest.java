@@ -207,6 +207,9 @@ class EmbeddedScenarioTest {
 
         assertThat(listNoBids()).isEmpty();
         assertThat(embeddedFlags.getLast()).isTrue();
+        assertThat(embeddedFlags.contains(false))
+                .as("standalone bidders take over once the witness's stream has timed out")
+                .isEqualTo(pauseMillis > 1000);
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.CopyFloor;
@@ -67,18 +68,25 @@ final class WitnessSelector {
 
     /**
      * One retransmission on the gateway's link makes a witness silent. A bid therefore waits for fewer copies only if the
-     * bidder finds that witness silent too.
+     * bidder finds that witness silent too. An embedded bidder keeps a silent witness that has no replacement until its stream ends.
      */
     List<BidderStream> selectWitnesses(BidderStream stream) {
         List<BidderStream> selected = selectWitnesses(stream, candidate -> isEligible(candidate, stream));
-        return selected.size()
-                        >= (stream.isEmbedded() ? stream.chain.policy.witnessCount() : stream.chain.policy.ackCount())
-                ? selected
-                : selectWitnesses(
-                        stream,
-                        candidate -> isEligible(candidate, stream)
-                                || (canWitness(candidate, stream)
-                                        && stream.chain.current.witnesses.isReachableFromBidder(candidate)));
+        WitnessPolicy policy = stream.chain.policy;
+        if (selected.size() >= (stream.isEmbedded() ? policy.witnessCount() : policy.ackCount())) {
+            return selected;
+        }
+        StreamWitnesses present = stream.chain.current.witnesses;
+        // The other witnesses suffice, and standalone bidders with cold caches would lose requests at a high rate.
+        boolean keepsStalled = stream.isEmbedded()
+                && present.getMembers().stream().filter(member -> isEligible(member, stream)).count() >= policy.ackCount();
+        return selectWitnesses(
+                stream,
+                candidate -> isEligible(candidate, stream)
+                        || (canWitness(candidate, stream)
+                                && (keepsStalled
+                                        ? present.getMembers().contains(candidate)
+                                        : present.isReachableFromBidder(candidate))));
     }
 
     /** Keeps the present witnesses that pass {@code filter} and are not slow, and adds others while there are too few. */
