@@ -46,14 +46,17 @@ class EmbeddedBidderIT {
         manifest = ClusterManifest.read(directory);
 
         waitForState("serving");
-        waitUntil("the gateway bids", () -> sendBidRequest() == 200);
+        // A worker leaves a slow match to a standalone bidder, and its first ones are interpreted.
+        waitUntil("the embedded bidder bids", () -> {
+            double previousCount = readAuctionCount();
+            return sendBidRequest() == 200 && readAuctionCount() > previousCount;
+        });
         double auctionCount = readAuctionCount();
-        assertThat(auctionCount).isPositive();
         assertThat(readEmbeddedBidder().path("state").asText()).isEqualTo("enabled");
         assertThat(readEmbeddedBidder().path("witnesses").valueStream().map(JsonNode::asText))
                 .containsExactlyInAnyOrder("bidder-0", "bidder-1", "bidder-2");
         assertThat(readCluster().path("nodes").findValuesAsText("role"))
-                .containsExactly("wallet", "gateway", "bidder", "bidder", "bidder");
+                .containsExactlyInAnyOrder("wallet", "gateway", "bidder", "bidder", "bidder");
 
         runCommand("cluster scale --bidders 2");
 

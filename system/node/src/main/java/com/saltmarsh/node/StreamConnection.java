@@ -21,7 +21,7 @@ public final class StreamConnection implements Connection, ConnectionListener {
     private final ProtocolDriver driver;
     private final WireWriter frame = new WireWriter();
     private @Nullable FramedConnection socket;
- private boolean hasSentSinceFrame;
+    private boolean hasSentSinceFrame;
 
     public StreamConnection(ProtocolDriver driver) {
         this.driver = driver;

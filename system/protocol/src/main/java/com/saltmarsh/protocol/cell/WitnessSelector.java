@@ -1,11 +1,11 @@
 package com.saltmarsh.protocol.cell;
 
-import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.WitnessPolicy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -79,7 +79,10 @@ final class WitnessSelector {
         StreamWitnesses present = stream.chain.current.witnesses;
         // The other witnesses suffice, and standalone bidders with cold caches would lose requests at a high rate.
         boolean keepsStalled = stream.isEmbedded()
-                && present.getMembers().stream().filter(member -> isEligible(member, stream)).count() >= policy.ackCount();
+                && present.getMembers().stream()
+                                .filter(member -> isEligible(member, stream))
+                                .count()
+                        >= policy.ackCount();
         return selectWitnesses(
                 stream,
                 candidate -> isEligible(candidate, stream)
