@@ -20,6 +20,8 @@ enum SliceWorkload {
     /** A flash crowd moves between 20 campaigns of 2 to 20 USD. */
     MOVING_CROWD,
     CASCADE,
+    /** A cascade in which gateway {@code k} gets traffic in proportion to {@code 1 / sqrt(k)}, as under latency routing. */
+    UNEVEN_CASCADE,
     /** Floors make the prices of small campaigns vary by a factor of 20. */
     FLOORS,
     /** A quarter more bidders and one gateway join, and later as many drain, each while 2 USD campaigns have 10% left. */
@@ -37,6 +39,14 @@ enum SliceWorkload {
         return compareTo(DOUBLE_BIDDERS) <= 0;
     }
 
+    double getGatewaySkew() {
+        return switch (this) {
+            case UNEVEN -> 1;
+            case UNEVEN_CASCADE -> 0.5;
+            default -> 0;
+        };
+    }
+
     WorkloadSpec createSpec(SliceConfig config) {
         int seconds = this == SCALING ? SCALING_SECONDS : config.durationSeconds();
         var zipf = WorkloadSpec.createZipf(config.seed(), config.campaignCount(), config.requestsPerSecond(), seconds);
@@ -48,7 +58,8 @@ enum SliceWorkload {
             case FLASH_5 -> zipf.withPhases(Phase.createFlashCrowd(1, seconds, 5_000_000));
             case FLASH_500 -> zipf.withPhases(Phase.createFlashCrowd(1, seconds, 500_000_000));
             case FLASH_1M -> zipf.withPhases(Phase.createFlashCrowd(1, seconds, 1_000_000_000_000L));
-            case CASCADE -> zipf.withPhases(Phase.createCascade(1, seconds, config.campaignCount() / 5));
+            case CASCADE, UNEVEN_CASCADE ->
+                zipf.withPhases(Phase.createCascade(1, seconds, config.campaignCount() / 5));
             case MOVING_CROWD -> zipf.withPhases(Phase.createMovingCrowd(1, seconds, 20));
             case FLOORS -> zipf.withPhases(Phase.createVaryingFloors(1, seconds, Math.max(4, pacedCount / 4)));
             case SCALING ->

@@ -29,8 +29,9 @@ public final class SlicePolicy {
     /** Half of P5's 5%. Recalling this share of a budget would only turn more bids into grants, which can be late. */
     private static final double TOLERATED_BUDGET_SHARE = 0.025;
 
-    /** The wallet keeps money for this many times the grants of one recall's duration. */
-    private static final int GRANT_DEMAND_MULTIPLIER = 6;
+    private static final int MAX_RESERVE_FACTOR = 6;
+    /** The factor of the grant reserve falls in inverse proportion to the number of cells, down to 1 at this number. */
+    private static final int UNIT_RESERVE_CELL_COUNT = 128;
     /** From this share of late grants on, one cell spends the last price about as soon as the wallet. */
     private static final double LAST_PRICE_LATE_SHARE = 0.95;
     /** Turns recent demand into about ten seconds of traffic. */
@@ -67,9 +68,13 @@ public final class SlicePolicy {
         return lateShare >= LAST_PRICE_LATE_SHARE && remaining >= price && isCollected ? remaining : 0;
     }
 
-    /** {@code grantDemand} is the money that grant requests asked for in about the time that a recall takes. */
-    public static long computeGrantReserve(long grantDemand) {
-        return Math.min(grantDemand, Long.MAX_VALUE / GRANT_DEMAND_MULTIPLIER) * GRANT_DEMAND_MULTIPLIER;
+    /**
+     * Returns a multiple of {@code grantDemand}, the money that grant requests asked for in about the time that a recall
+     * takes. A reserve turns bids from slices into grants, whose packets a leader of many cells cannot afford.
+     */
+    public static long computeGrantReserve(long grantDemand, int cellCount) {
+        int factor = Math.clamp(UNIT_RESERVE_CELL_COUNT / Math.max(1, cellCount), 1, MAX_RESERVE_FACTOR);
+        return Math.min(grantDemand, Long.MAX_VALUE / factor) * factor;
     }
 
     /** Returns the slices that are not recalled for the grant reserve while the wallet has money. */

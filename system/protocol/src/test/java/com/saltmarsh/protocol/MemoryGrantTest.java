@@ -52,6 +52,19 @@ class MemoryGrantTest {
     }
 
     @Test
+    void refusesAGrantAboveTheAllowanceIfItsCommitWouldBeLate() {
+        switchBothCells();
+        first.sendSwitchReport(List.of());
+        wallet.clock.advanceTime(Duration.ofMillis(5));
+        wallet.commitAll();
+        first.maxWaitNanos = 100_000;
+
+        first.sendGrantBatch(firstStream, 257);
+
+        assertThat(first.takeRefusals()).hasSize(1);
+    }
+
+    @Test
     void uncommittedGrantsOfAllCellsStayWithinTheBudget() {
         switchBothCells();
 

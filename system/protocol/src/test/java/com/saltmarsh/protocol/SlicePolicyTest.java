@@ -27,7 +27,7 @@ class SlicePolicyTest {
         assertThat(SlicePolicy.computeCap(
                         remainingPrices * PRICE,
                         0,
-                        SlicePolicy.computeGrantReserve(grantDemandPrices * PRICE),
+                        SlicePolicy.computeGrantReserve(grantDemandPrices * PRICE, 2),
                         lateShare,
                         PRICE,
                         PRICE))

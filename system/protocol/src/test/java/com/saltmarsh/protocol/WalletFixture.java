@@ -31,6 +31,7 @@ import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.protocol.model.OfferId;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
@@ -50,7 +51,7 @@ final class WalletFixture {
     static final long OPEN_MILLIS = 1;
 
     final List<Event> events = new ArrayList<>();
-    private final ManualClock clock = new ManualClock();
+    final ManualClock clock = new ManualClock();
     private final ArrayDeque<Command> uncommitted = new ArrayDeque<>();
     final WalletReplica replica = new WalletReplica(
             Timeouts.DEFAULT, clock, (_, command) -> uncommitted.add(command), (event, _) -> events.add(event));
@@ -65,6 +66,7 @@ final class WalletFixture {
     final class Gateway {
         final RecordingConnection connection = new RecordingConnection();
         final CellLease lease;
+        long maxWaitNanos = 1_000_000_000;
         private long reportSequence;
         private long offerSequence;
 
@@ -122,9 +124,15 @@ final class WalletFixture {
             return takeGrants();
         }
 
+        List<OfferId> takeRefusals() {
+            return connection.takeMessages(GrantReply.class).stream()
+                    .flatMap(reply -> reply.refusals().stream())
+                    .toList();
+        }
+
         void sendGrantBatch(LedgerStream stream, int offerCount) {
             List<GrantRequest> requests = Stream.generate(
-                            () -> new GrantRequest(stream.getId(), offerSequence++, createAmounts(PRICE)))
+                            () -> new GrantRequest(stream.getId(), offerSequence++, createAmounts(PRICE), maxWaitNanos))
                     .limit(offerCount)
                     .toList();
             replica.onMessage(connection, new GrantBatch(lease.getId(), 10_000_000, requests));

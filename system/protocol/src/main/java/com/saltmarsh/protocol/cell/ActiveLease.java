@@ -32,6 +32,7 @@ final class ActiveLease {
     private final Clock clock;
     private final Ticker ticker;
     private final Catalog catalog;
+    private final GrantRequester grants;
     private final SupersededEntries supersededEntries;
     private final @Nullable EmbeddedBidder embeddedBidder;
     private CellPhase phase = CellPhase.SERVING;
@@ -65,7 +66,7 @@ final class ActiveLease {
         supersededEntries = new SupersededEntries(ticker);
         var selector = new CandidateSelector(wallet, supersededEntries);
         funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
-        var grants = new GrantRequester(id, funder, selector, limiter, link, clock, config);
+        grants = new GrantRequester(id, funder, selector, limiter, link, clock, config);
         recorder = new ReceiptRecorder(id, config, clock, link, log, selector);
         var tuning = GatewayTuning.create(deadlineNanos);
         router = new StreamRouter(streams, tuning, log, recorder::getAverageStoreNanos, clock.getNanos());
@@ -207,7 +208,9 @@ final class ActiveLease {
         witnessTable.setNeedsEmbeddedStream(
                 embeddedBidder != null && isServing() && streamTable.findEmbeddedStream() == null);
         CellPhase reportedPhase = warmingUp && isServing() ? CellPhase.WARMING_UP : phase;
-        delayNanos = Math.min(delayNanos, reporter.sendReportIfDue(reportedPhase, confirmedVersion, nowNanos));
+        delayNanos = Math.min(
+                delayNanos,
+                reporter.sendReportIfDue(reportedPhase, confirmedVersion, grants.getLastSendNanos(), nowNanos));
         return Math.min(delayNanos, ticker.getNanosUntilTick());
     }
 }

@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.ReplicaProber;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.bidder.Matcher;
+import com.saltmarsh.protocol.message.CellMessage;
 import com.saltmarsh.protocol.message.CellMessage.BackupAssignment;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.CellHello;
@@ -199,6 +200,7 @@ public final class Cell implements ProtocolNode {
             case PendingAccepted accepted
             when accepted.leaseId() == current.id -> current.pipeline.onPendingAccepted(accepted);
             case ReportReply reply when reply.leaseId() == current.id -> onReportReply(current, reply);
+            case CellMessage.DemandShare(int percent) -> current.wallet.demandShare = percent / 100.0;
             case BudgetNotice notice -> current.applyNotice(notice);
             default -> {}
         }

@@ -45,6 +45,9 @@ final class CellAccount {
     boolean recallDeferred;
 
     boolean refillQueued;
+    /** The latest {@link #limitMicros} that the cell set itself, in advance of a burst. */
+    long trimmedLimitMicros = -1;
+
     private long recentDemandMicros;
     private long burstDemandMicros;
     private long demandNanos;
@@ -82,6 +85,10 @@ final class CellAccount {
 
     boolean isBurstExpected(long nowNanos) {
         return nowNanos < expectedBurstEndNanos;
+    }
+
+    boolean isTrimmed() {
+        return limitMicros == trimmedLimitMicros;
     }
 
     boolean canWalletGrant(long priceMicros) {

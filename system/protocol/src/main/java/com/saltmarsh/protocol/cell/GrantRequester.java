@@ -36,6 +36,9 @@ final class GrantRequester {
     /** A bidder whose request got no answer may have lost the wallet, so the gateway asks for it during this time. */
     private static final long BIDDER_BACKOFF_NANOS = 5_000_000_000L;
 
+    /** While the gateway's own batches follow each other this closely, a bidder's request would only hold the next one back. */
+    private static final long BURST_GAP_NANOS = 10_000_000;
+
     private final long leaseId;
     private final OfferFunder funder;
     private final CandidateSelector selector;
@@ -70,7 +73,7 @@ final class GrantRequester {
         this.leaseId = leaseId;
         this.funder = funder;
         this.selector = selector;
-        this.lastSendNanos = clock.getNanos();
+        this.lastSendNanos = clock.getNanos() - BURST_GAP_NANOS - 1;
         this.deferredSendNanos = lastSendNanos - 1;
         this.limiter = limiter;
         this.link = link;
@@ -80,6 +83,10 @@ final class GrantRequester {
         // A committed grant is slow even without a queue, so its answer leaves no time for the next batch.
         this.maxHoldNanos =
                 config.terms().grantMode() == GrantMode.MEMORY ? Math.min(deadlineNanos, LONG_DEADLINE_NANOS) / 2 : 0;
+    }
+
+    long getLastSendNanos() {
+        return lastSendNanos;
     }
 
     private boolean hasGrantBurst() {
@@ -92,6 +99,7 @@ final class GrantRequester {
      */
     void permitBidderRequests(BidderStream stream, long nowNanos) {
         boolean isPermitted = unsent.isEmpty()
+                && nowNanos - lastSendNanos > BURST_GAP_NANOS
                 && !matcher.hasUnansweredRequest()
                 && !isBackingOff(stream, nowNanos)
                 && limiter.hasToken();
@@ -280,9 +288,11 @@ final class GrantRequester {
      * <p>An offer keeps time to store a runner-up's receipt, within a quarter of the request's timeout.
      */
     long fundOverdueOffers(long nowNanos, long averageStoreNanos, Consumer<PendingRequest> continuation) {
+        // A runner-up's receipt waits for up to two syncs. In a burst, a slow one would time out many requests at once.
         // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
-        long storeNanos =
-                Math.max(Math.max(2 * averageStoreNanos, deadlineNanos - LONG_DEADLINE_NANOS), deadlineNanos / 20);
+        long storeNanos = Math.max(
+                Math.max((hasGrantBurst() ? 3 : 2) * averageStoreNanos, deadlineNanos - LONG_DEADLINE_NANOS),
+                deadlineNanos / 20);
         for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
             AwaitedGrant awaited = fallbackQueue.element();
             PendingOffer pending = awaited.pending;

@@ -15,19 +15,13 @@ final class OfferFunder {
     private static final int CANDIDATE_LIMIT_AFTER_REFUSAL = 32;
 
     private static final long REFUSAL_WINDOW_NANOS = 200_000_000;
-    /** This many consecutive offers for one campaign without bidder slices predict its refusal. */
-    private static final int BURST_OFFER_COUNT = 5;
-    /** A burst can reach this many runners-up before the next report. */
-    private static final int BURST_RUNNER_UP_COUNT = 6;
-
     private final CellWallet wallet;
     private final CandidateSelector selector;
     private final UnusedGrants unusedGrants;
     private final SpendReporter reporter;
     private final Ticker ticker;
+    private final CascadeDetector cascadeDetector;
     private long refusalWindowEndNanos;
-    private int burstCampaignIndex;
-    private int burstOfferCount;
 
     OfferFunder(
             CellWallet wallet,
@@ -40,6 +34,7 @@ final class OfferFunder {
         this.unusedGrants = unusedGrants;
         this.reporter = reporter;
         this.ticker = ticker;
+        this.cascadeDetector = new CascadeDetector(wallet, selector, ticker);
     }
 
     int getCandidateLimit() {
@@ -50,7 +45,9 @@ final class OfferFunder {
     void fundOffer(PendingOffer pending) {
         boolean fromBidder = collectDebit(pending);
         List<Candidate> candidates = pending.offer.candidates();
-        detectBurst(candidates, fromBidder);
+        if (cascadeDetector.detectBurst(candidates, fromBidder)) {
+            extendRefusalWindow();
+        }
         // A funded offer lists no runner-up, so it takes precedence over reserved fallbacks.
         int localIndex = fromBidder && selector.findCurrentAccount(candidates.getFirst()) != null
                 ? 0
@@ -64,22 +61,6 @@ final class OfferFunder {
         if (winner != null) {
             wallet.recordDemand(
                     pending.stream.slices, winner, candidates.getFirst().priceMicros());
-        }
-    }
-
-    private void detectBurst(List<Candidate> candidates, boolean isBidderFunded) {
-        int campaignIndex = candidates.getFirst().campaignIndex();
-        int previousCount = campaignIndex == burstCampaignIndex ? burstOfferCount : 0;
-        burstOfferCount = isBidderFunded ? 0 : Math.min(previousCount + 1, BURST_OFFER_COUNT);
-        burstCampaignIndex = campaignIndex;
-        if (burstOfferCount == BURST_OFFER_COUNT) {
-            extendRefusalWindow();
-            for (int index = 1; index < candidates.size() && index <= BURST_RUNNER_UP_COUNT; index++) {
-                CellAccount runnerUp = selector.findCurrentAccount(candidates.get(index));
-                if (runnerUp != null && runnerUp.heldMicros >= runnerUp.maxPriceMicros) {
-                    runnerUp.expectBurst(ticker.getRunningNanos());
-                }
-            }
         }
     }
 

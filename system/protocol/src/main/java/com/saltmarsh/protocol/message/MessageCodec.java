@@ -63,7 +63,8 @@ public final class MessageCodec {
             WitnessMessage.ReachableWitnesses.class,
             Message.OutageNotice.class,
             WitnessMessage.RelayedAck.class,
-            StreamMessage.StreamBlocked.class));
+            StreamMessage.StreamBlocked.class,
+            CellMessage.DemandShare.class));
 
     private MessageCodec() {}
 }

@@ -39,6 +39,11 @@ final class CellSession {
     /** The cell's index in descending order of {@link #lateGrantPercent}. */
     int rank;
 
+    /** See {@link DemandMeter}. */
+    double recentOfferCount;
+
+    int statedDemandPercent = 100;
+
     boolean canAwaitRecall;
     boolean fenceAppended;
     boolean inDoubtAppended;

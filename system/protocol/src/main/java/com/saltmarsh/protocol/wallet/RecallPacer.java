@@ -9,7 +9,7 @@ import java.util.SequencedSet;
  * cells at once would delay the grants that it is meant to fund.
  */
 final class RecallPacer {
-    private static final long RECALL_INTERVAL_NANOS = 1_000_000;
+    private static final long RECALL_INTERVAL_NANOS = 2_000_000;
 
     private final Clock clock;
     private final SequencedSet<CellSession> queue = new LinkedHashSet<>();

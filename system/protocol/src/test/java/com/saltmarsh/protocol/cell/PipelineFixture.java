@@ -26,7 +26,7 @@ abstract class PipelineFixture extends CellFixture implements Caller {
     @BeforeEach
     void createPipeline() {
         log.onSynced(logPosition);
-        reporter.sendReportIfDue(CellPhase.SERVING, 0, clock.getNanos());
+        reporter.sendReportIfDue(CellPhase.SERVING, 0, clock.getNanos(), clock.getNanos());
         reporter.tryAcceptReply(new ReportReply(
                 1,
                 1,

@@ -1,0 +1,43 @@
+package com.saltmarsh.protocol.cell;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CascadeDetectorTest extends CellFixture {
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"1.0; 20; []", "0.5; 4; []", "0.5; 20; [7=14000, 8=14000]"})
+    void slowCellReturnsPartOfTheDistantRunnersUpOfABurstOnce(
+            double demandShare, int offerCount, String expectedReturns) {
+        List<Candidate> candidates = new ArrayList<>();
+        for (int index = 0; index < 9; index++) {
+            var definition =
+                    new CampaignDefinition("c" + index, PRICE, PRICE, Long.MAX_VALUE, new byte[0], new byte[0]);
+            wallet.putCampaign(new CatalogEntry(index, 1, definition));
+            wallet.getAccount(index).limitMicros = 20 * PRICE;
+            wallet.creditAccount(wallet.getAccount(index), 20 * PRICE);
+            candidates.add(new Candidate(index, 1, 0, PRICE, ""));
+        }
+        wallet.demandShare = demandShare;
+        var detector = new CascadeDetector(wallet, selector, ticker);
+
+        for (int count = 0; count < offerCount; count++) {
+            clock.advanceTime(Duration.ofMillis(10));
+            var _ = ticker.tryTick();
+            detector.detectBurst(candidates, /* isBidderFunded= */ false);
+        }
+        wallet.takeRefillRequests(new Amounts());
+
+        assertThat(wallet.takeReturns()).hasToString(expectedReturns);
+    }
+}
