@@ -179,6 +179,7 @@ final class GatewayCommand implements NodeStartCommand {
         process.finishStart();
         receipts.awaitAdmission(config.terms().gateway());
         cell.setWarmingUp(false);
+        gateway.startMonitoringDeadlines(nodeOptions.getDataDirectory());
         process.awaitExit();
         return 0;
     }

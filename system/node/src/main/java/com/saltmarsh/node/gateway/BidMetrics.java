@@ -50,7 +50,8 @@ final class BidMetrics {
     // The indexes of a recorder's counters.
     private static final int BID_MICROS = 0;
     private static final int LATENCY_MICROS = 1;
-    private static final int FIRST_BUCKET = 2;
+    private static final int MISSED_DEADLINES = 2;
+    private static final int FIRST_BUCKET = 3;
     private static final int FIRST_SOURCE = FIRST_BUCKET + LATENCY_BOUNDS.length;
     private static final int FIRST_REASON = FIRST_SOURCE + FundingSource.values().length;
     private static final int FIRST_STAGE = FIRST_REASON + NoBidReason.values().length;
@@ -92,6 +93,17 @@ final class BidMetrics {
         var recorder = new Recorder();
         recorders.add(recorder);
         return recorder;
+    }
+
+    long countBids() {
+        return IntStream.range(FIRST_SOURCE, FIRST_REASON)
+                .mapToLong(this::sumCounters)
+                .sum();
+    }
+
+    /** See {@link Recorder#recordMissedDeadline}. */
+    long countMissedDeadlines() {
+        return sumCounters(MISSED_DEADLINES);
     }
 
     private long sumCounters(int index) {
@@ -145,6 +157,11 @@ final class BidMetrics {
 
         void recordTimeout(RequestStage stage) {
             addToCounter(FIRST_STAGE + stage.ordinal(), 1);
+        }
+
+        /** Counts a request that had the whole deadline, and spent it waiting for a bidder, the disk or witnesses. */
+        void recordMissedDeadline() {
+            addToCounter(MISSED_DEADLINES, 1);
         }
 
         void recordRefusal(int status) {

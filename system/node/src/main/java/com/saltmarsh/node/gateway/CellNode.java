@@ -76,6 +76,11 @@ public final class CellNode implements AutoCloseable {
         driver.execute(() -> cell.setWarmingUp(warmingUp));
     }
 
+    /** See {@link Cell#setMissingDeadlines}. */
+    void setMissingDeadlines(boolean isMissingDeadlines) {
+        driver.execute(() -> cell.setMissingDeadlines(isMissingDeadlines));
+    }
+
     Duration getDeadline() {
         return deadline;
     }

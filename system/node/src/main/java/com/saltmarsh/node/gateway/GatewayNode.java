@@ -2,6 +2,7 @@ package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.http.HealthEndpoints;
 import com.saltmarsh.http.HttpBinding;
+import com.saltmarsh.node.Halt;
 import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.gateway.http.BidServer;
 import com.saltmarsh.security.TokenStore;
@@ -9,13 +10,20 @@ import com.saltmarsh.socket.TcpListener;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A gateway: a bid server on the loop of each worker, in front of one cell. */
 public final class GatewayNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayNode.class);
+
     /** How long callers get to send one last request on each connection, and so learn that it closes. */
     private static final Duration LAST_REQUEST_PERIOD = Duration.ofMillis(250);
 
@@ -24,6 +32,7 @@ public final class GatewayNode implements AutoCloseable {
     private final WorkerPool workers;
     private final TcpListener httpSocket;
     private volatile boolean isDraining;
+    private volatile boolean isMissingDeadlines;
 
     /** Blocks until the HTTP port is open. */
     public GatewayNode(
@@ -39,6 +48,11 @@ public final class GatewayNode implements AutoCloseable {
         }
         httpSocket = BidServer.listen(servers, binding);
         GaugeWithCallback.builder()
+                .name("saltmarsh_gateway_missing_deadlines")
+                .help("1 if most bids miss the deadline, which fails /readyz while other gateways can take the traffic")
+                .callback(gauge -> gauge.call(isMissingDeadlines ? 1 : 0))
+                .register(context.registry());
+        GaugeWithCallback.builder()
                 .name("saltmarsh_gateway_http_connections")
                 .help("Open HTTP connections")
                 .callback(gauge -> gauge.call(httpSocket.getConnectionCount()))
@@ -47,6 +61,32 @@ public final class GatewayNode implements AutoCloseable {
 
     public int getHttpPort() {
         return httpSocket.getPort();
+    }
+
+    /** Makes {@code /readyz} follow the missed deadlines from now on. {@code dataDirectory} is on the receipts' disk. */
+    public void startMonitoringDeadlines(Path dataDirectory) {
+        var monitor = new DeadlineMonitor(
+                () -> DeadlineMonitor.probeDisk(dataDirectory.resolve("disk-probe.tmp"), cell.getDeadline()));
+        long intervalMillis = DeadlineMonitor.SAMPLE_INTERVAL.toMillis();
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().daemon().name("deadline-monitor").factory())
+                .scheduleWithFixedDelay(
+                        Halt.guardTask(() -> sampleDeadlines(monitor)), 0, intervalMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private void sampleDeadlines(DeadlineMonitor monitor) {
+        boolean wasMissingDeadlines = isMissingDeadlines;
+        isMissingDeadlines = monitor.recordSample(workers.metrics.countBids(), workers.metrics.countMissedDeadlines());
+        if (isMissingDeadlines || wasMissingDeadlines) {
+            cell.setMissingDeadlines(isMissingDeadlines);
+        }
+        if (isMissingDeadlines && !wasMissingDeadlines) {
+            LOG.warn(
+                    "Most bids miss deadlineMillis={}, so /readyz fails while other gateways can take the traffic",
+                    cell.getDeadline().toMillis());
+        } else if (wasMissingDeadlines && !isMissingDeadlines) {
+            LOG.info("This gateway no longer misses its deadline");
+        }
     }
 
     /** Fails {@code /readyz} but bids for {@code gracePeriod}, then ends the lease and the callers' connections. */

@@ -9,8 +9,10 @@ import com.saltmarsh.protocol.model.NoBidReason;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -21,6 +23,10 @@ final class Responder {
 
     /** An earlier request can be answered without this class, such as by a health check. */
     private static final long BLOCKED_POLL_NANOS = 500_000;
+
+    /** Another gateway would not have waited for these. */
+    private static final Set<RequestStage> CELL_STAGES =
+            EnumSet.of(RequestStage.BIDDER, RequestStage.STORE, RequestStage.WITNESS);
 
     private static final Comparator<WorkerRequest> READ_ORDER = Comparator.comparingLong(request -> request.sequence);
 
@@ -57,6 +63,11 @@ final class Responder {
 
     void writeAnswers(List<WorkerRequest> requests) {
         for (WorkerRequest request : requests) {
+            if (request.answer instanceof RequestStage stage
+                    && CELL_STAGES.contains(stage)
+                    && request.hasWholeDeadline) {
+                metrics.recordMissedDeadline();
+            }
             if (request.isAnswered()) {
                 discardAnswer(request);
                 continue;

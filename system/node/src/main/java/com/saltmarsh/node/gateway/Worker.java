@@ -79,6 +79,7 @@ final class Worker implements BidHandler {
 
     private void submitRequest(byte[] body, BidExchange exchange, int tmaxMillis, @Nullable Ranking ranking) {
         var request = new WorkerRequest(body, exchange, tmaxMillis, ranking, answerBatcher);
+        request.hasWholeDeadline = tmaxMillis == 0 || tmaxMillis * 1_000_000L >= deadlineNanos;
         responder.addRequest(request, computeExpiryNanos(exchange, tmaxMillis));
         cellBatcher.addItem(request);
     }

@@ -31,6 +31,7 @@ final class WorkerRequest implements Caller {
     final BidExchange exchange;
     long sequence;
     long expiryNanos;
+    boolean hasWholeDeadline;
     int openIndex = NO_INDEX;
 
     private final int tmaxMillis;

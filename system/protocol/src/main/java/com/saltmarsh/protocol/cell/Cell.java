@@ -24,6 +24,7 @@ import com.saltmarsh.protocol.message.CellMessage.PendingAccepted;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.message.CellMessage.SampleReply;
 import com.saltmarsh.protocol.message.CellMessage.SampleRequest;
+import com.saltmarsh.protocol.message.CellMessage.WithdrawalReply;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
@@ -48,6 +49,7 @@ public final class Cell implements ProtocolNode {
     private final CatalogDownload catalogDownload;
     private final RequestSampler sampler;
     private final LogReporter logReporter;
+    private final Withdrawal withdrawal;
     private final ReplicaProber prober;
     private final ReplicaLatencies replicaLatencies;
     private final @Nullable EmbeddedBidder embeddedBidder;
@@ -80,6 +82,7 @@ public final class Cell implements ProtocolNode {
         this.catalogDownload = new CatalogDownload(
                 catalogFollower, link, clock, config.terms().gateway().incarnation());
         this.sampler = new RequestSampler(clock.getNanos());
+        this.withdrawal = new Withdrawal(clock, link);
         this.logReporter = new LogReporter(receiptLog, link);
         this.prober = new ReplicaProber(config.terms().gateway(), clock);
         this.replicaLatencies = new ReplicaLatencies(clock, link, config.deadline());
@@ -177,6 +180,7 @@ public final class Cell implements ProtocolNode {
                         CopyPlacement.computeHostCount(config.terms().witnesses()));
             case LogRequest request when findLease(request.leaseId()) == null -> logReporter.onRequest(request);
             case Message.OutageNotice _ -> hasOutageNotice = true;
+            case WithdrawalReply reply -> withdrawal.onReply(reply);
             case DrainConfirmation _ -> isDrainConfirmed = true;
             case LeaseOpened opened -> {
                 isLeaseRequested = false;
@@ -337,8 +341,13 @@ public final class Cell implements ProtocolNode {
         return isDrainConfirmed;
     }
 
+    /** Call this several times a second. A gateway that misses its deadlines is not ready while others can replace it. */
+    public void setMissingDeadlines(boolean isMissingDeadlines) {
+        withdrawal.setRequested(isMissingDeadlines);
+    }
+
     public boolean isReady() {
-        return lease != null && lease.isReady();
+        return lease != null && lease.isReady() && !withdrawal.isActive();
     }
 
     /** Returns the number of requests that the embedded bidder has been given since this node's start. */

@@ -64,7 +64,9 @@ public final class MessageCodec {
             Message.OutageNotice.class,
             WitnessMessage.RelayedAck.class,
             StreamMessage.StreamBlocked.class,
-            CellMessage.DemandShare.class));
+            CellMessage.DemandShare.class,
+            CellMessage.WithdrawalRequest.class,
+            CellMessage.WithdrawalReply.class));
 
     private MessageCodec() {}
 }

@@ -44,6 +44,10 @@ final class CellSession {
 
     int statedDemandPercent = 100;
 
+    /** When the gateway last stated that it misses its deadlines. */
+    @Nullable
+    Long withdrawalRequestNanos;
+
     boolean canAwaitRecall;
     boolean fenceAppended;
     boolean inDoubtAppended;

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class CellSessions {
     private static final Duration RESPONSIVE_WINDOW = Duration.ofNanos(5 * Timeouts.HEARTBEAT_NANOS);
 
+    /** Several of a gateway's intervals between requests, which a slow disk prolongs. */
+    private static final Duration WITHDRAWAL_WINDOW = Duration.ofSeconds(2);
+
     final FlapDamper flapDamper;
 
     private final LeaseTable leases;
@@ -88,6 +91,23 @@ final class CellSessions {
     @Nullable
     CellLease findGrantableLease(CellSession session) {
         return session.fenceAppended ? null : leases.findOpenLease(session.leaseId);
+    }
+
+    /** Records that {@code session} misses its deadlines, and returns whether as many cells can take its traffic as do so. */
+    boolean tryPermitWithdrawal(CellSession session) {
+        session.withdrawalRequestNanos = ticker.getRunningNanos();
+        int balance = 0;
+        for (CellSession live : listLiveSessions()) {
+            if (live.withdrawalRequestNanos != null
+                    && !ticker.hasElapsed(live.withdrawalRequestNanos, WITHDRAWAL_WINDOW)) {
+                balance--;
+            } else if (live.phase == CellPhase.SERVING
+                    && findGrantableLease(live) instanceof CellLease lease
+                    && !lease.getStreams().isEmpty()) {
+                balance++;
+            }
+        }
+        return balance >= 0;
     }
 
     /** Returns the cells that can take a bidder, in lease order. */
