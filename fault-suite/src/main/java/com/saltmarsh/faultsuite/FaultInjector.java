@@ -195,10 +195,14 @@ final class FaultInjector {
 
     /** Drains and restarts a node. This records no event, so the verifier treats the cluster as healthy. */
     void restartGracefully(Node node) throws Exception {
-        sendSignal("TERM", List.of(node));
-        waitUntil(node.name() + " exits", () -> !cluster.getProcess(node).isAlive());
+        stopGracefully(node);
         cluster.startNode(node);
         waitUntil("every node is ready", () -> cluster.getNodes().stream().allMatch(cluster::isReady));
+    }
+
+    void stopGracefully(Node node) throws Exception {
+        sendSignal("TERM", List.of(node));
+        waitUntil(node.name() + " exits", () -> !cluster.getProcess(node).isAlive());
     }
 
     private void sendSignal(String signal, List<Node> nodes) throws IOException {

@@ -4,9 +4,9 @@ import com.saltmarsh.cluster.NodeRole;
 import java.nio.file.Path;
 
 /** One node of a {@link TestCluster}. It listens on {@code httpPort} and the two ports above it. */
-record Node(String name, NodeRole role, String host, int httpPort, Path dataDirectory) {
+record Node(String name, NodeRole role, String scheme, String host, int httpPort, Path dataDirectory) {
     String getHttpUrl() {
-        return "http://" + host + ":" + httpPort;
+        return scheme + "://" + host + ":" + httpPort;
     }
 
     /** Returns the node's index among those of its role. */

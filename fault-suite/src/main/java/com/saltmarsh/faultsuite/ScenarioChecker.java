@@ -92,6 +92,20 @@ final class ScenarioChecker {
         readPresumedRequestIds(receiptsFile);
         checkPresumedRequests(MAX_OUTCOME_DELAY_MICROS);
         checkGatewaysBid();
+        if (scenario.setup() == Setup.HTTPS || scenario.setup() == Setup.NEXT_BUILD) {
+            checkMetric(
+                    "lost_requests",
+                    exchanges.stream().filter(ScenarioChecker::isLost).count(),
+                    0);
+        }
+    }
+
+    /** Unlike a timeout or an overload, a busy machine does not excuse these outcomes. */
+    private static boolean isLost(Exchange exchange) {
+        return switch (exchange.answer().outcome()) {
+            case LOST, UNAVAILABLE -> true;
+            default -> false;
+        };
     }
 
     /** These checks need idle CPUs. They follow {@link #checkSafety}, whose figures they use. */

@@ -121,6 +121,10 @@ final class ScenarioRunner implements Callable<Integer> {
                 cluster.getSecret(Scope.BID),
                 cluster.getHttpUrls(NodeRole.WALLET),
                 cluster.getSecret(Scope.ADMIN));
+        HttpsAuthority authority = cluster.findHttpsAuthority();
+        if (authority != null) {
+            target = target.withCaCertificate(authority.getAuthorityFile());
+        }
         var startTime = new CompletableFuture<Instant>();
         var script = new FutureTask<>(() -> runScript(scenario, cluster, startTime.get()));
         Thread.ofPlatform().daemon().start(script);

@@ -67,6 +67,17 @@ final class Scenarios {
                 "write-off", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 45, WriteOff::loseCellAndWriteOff);
         local.addScenario("rotate-tokens", Requirement.NONE, RecoveryLimits.ONE_NODE, 18, TokenRotation::rotateTokens);
 
+        var https = new Scenarios(Setup.HTTPS);
+        https.addScenario(
+                "rotate-certificates",
+                Requirement.NONE,
+                RecoveryLimits.ONE_NODE,
+                45,
+                CertificateScenario::rotateCertificates);
+        var nextBuild = new Scenarios(Setup.NEXT_BUILD);
+        nextBuild.addScenario(
+                "rolling-upgrade", Requirement.NONE, RecoveryLimits.ONE_NODE, 170, RollingUpgrade::upgradeCluster);
+
         var quorum = new Scenarios(Setup.QUORUM);
         quorum.addCommonScenarios();
         var quorumStandalone = new Scenarios(Setup.QUORUM_STANDALONE);
@@ -118,6 +129,8 @@ final class Scenarios {
                 FloorFaults::partitionStoresAndDestroyZone);
         return Stream.of(
                         local,
+                        https,
+                        nextBuild,
                         embedded,
                         quorum,
                         quorumStandalone,

@@ -10,6 +10,10 @@ import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 enum Setup {
     DEFAULT("", Durability.LOCAL, 2, 2, Embedding.LACKS_WITNESSES),
     EMBEDDED("embedded-", Durability.LOCAL, 3, 2, Embedding.SERVING),
+    /** Every node serves HTTPS. */
+    HTTPS("https-", Durability.LOCAL, 3, 2, Embedding.SERVING),
+    /** Has the {@link NextBuild}. Gateways and bidders skip their warm-up, which would take most of the time of 38 restarts. */
+    NEXT_BUILD("", Durability.LOCAL, 2, 2, Embedding.LACKS_WITNESSES),
     QUORUM("quorum-", Durability.QUORUM, 2, 2, Embedding.SERVING),
     QUORUM_STANDALONE("quorum-", Durability.QUORUM, 2, 2, Embedding.OFF),
     NO_WITNESS("no-witness-", Durability.LOCAL, 2, 0, Embedding.OFF),

@@ -21,6 +21,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,6 +36,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The processes of one scenario: in one network namespace each, or on loopback where those are not permitted. */
 final class TestCluster implements AutoCloseable {
@@ -46,18 +48,21 @@ final class TestCluster implements AutoCloseable {
 
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
 
-    final HttpClient httpClient =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final String NEXT_BUILD_DIRECTORY = "data/next-build";
+
+    final HttpClient httpClient;
     private final Path directory;
     private final Setup setup;
     private final boolean hasNamespaces;
     private final List<String> extraOptions;
     private final List<Node> nodes = new ArrayList<>();
     private final Map<Node, Process> processes = new ConcurrentHashMap<>();
+    private final @Nullable HttpsAuthority httpsAuthority;
     private List<Token> tokens = List.of();
+    private volatile boolean usesNextBuild;
 
     /** {@code extraOptions} go to every node. */
-    TestCluster(Path directory, Setup setup, boolean hasNamespaces, List<String> extraOptions) throws IOException {
+    TestCluster(Path directory, Setup setup, boolean hasNamespaces, List<String> extraOptions) throws Exception {
         this.directory = directory;
         this.setup = setup;
         this.hasNamespaces = hasNamespaces;
@@ -67,9 +72,18 @@ final class TestCluster implements AutoCloseable {
             for (int index = 0; index < NODES_PER_ROLE * (role == BIDDER ? setup.biddersPerGateway : 1); index++) {
                 String name = role.getLabel() + "-" + index;
                 String host = hasNamespaces ? Namespaces.formatAddress(nodes.size()) : "127.0.0.1";
-                nodes.add(new Node(name, role, host, basePort + 3 * nodes.size(), directory.resolve("data/" + name)));
+                nodes.add(new Node(
+                        name,
+                        role,
+                        setup == Setup.HTTPS ? "https" : "http",
+                        host,
+                        basePort + 3 * nodes.size(),
+                        directory.resolve("data/" + name)));
             }
         }
+        httpsAuthority = setup == Setup.HTTPS ? new HttpsAuthority(directory.resolve("data/https"), nodes) : null;
+        httpClient =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     }
 
     /** With namespaces each node has a file system of its own, which a scenario can fill and no other can stall. */
@@ -77,6 +91,9 @@ final class TestCluster implements AutoCloseable {
         SecretsDirectory.initialize(getSecretsDirectory());
         if (hasNamespaces) {
             Namespaces.createNetwork(nodes);
+        }
+        if (setup == Setup.NEXT_BUILD) {
+            NextBuild.createBuild(directory.resolve(NEXT_BUILD_DIRECTORY));
         }
         for (Node node : nodes) {
             Files.createDirectories(node.dataDirectory());
@@ -119,6 +136,9 @@ final class TestCluster implements AutoCloseable {
         // The optimizing compiler would use more CPU than the whole scenario. Without it the JVM reserves a fifth of
         // production's code cache, and then runs a full collection after 7 MB of compiled code instead of 36 MB.
         command.addAll(command.indexOf("-cp"), List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"));
+        if (usesNextBuild) {
+            NextBuild.editCommand(command, node.role(), directory.resolve(NEXT_BUILD_DIRECTORY));
+        }
         command.addAll(List.of(
                 "--name=" + node.name(),
                 "--host-id=" + setup.getHostId(node),
@@ -126,12 +146,14 @@ final class TestCluster implements AutoCloseable {
                 "--data-dir=" + node.dataDirectory(),
                 "--secrets-dir=" + getSecretsDirectory(),
                 "--listen-host=" + node.host(),
-                "--http-port=" + node.httpPort(),
-                "--allow-plain-http"));
+                "--http-port=" + node.httpPort()));
+        command.addAll(httpsAuthority == null ? List.of("--allow-plain-http") : httpsAuthority.listNodeOptions());
         command.addAll(
                 node.role() == WALLET
                         ? List.of("--raft-port=" + node.getRaftPort(), "--replicas=" + joinWallets(Node::getRaftPort))
-                        : List.of("--wallets=" + joinWallets(Node::getPeerPort), "--warm-up-ms=500"));
+                        : List.of(
+                                "--wallets=" + joinWallets(Node::getPeerPort),
+                                "--warm-up-ms=" + (setup == Setup.NEXT_BUILD ? 0 : 500)));
         if (node.role() == GATEWAY) {
             command.add("--receipt-durability=" + setup.durability.name().toLowerCase(Locale.ROOT));
             command.add("--witnesses=" + setup.witnessCount);
@@ -143,8 +165,7 @@ final class TestCluster implements AutoCloseable {
                 node,
                 new ProcessBuilder(command)
                         .redirectErrorStream(true)
-                        .redirectOutput(Redirect.appendTo(
-                                directory.resolve(node.name() + ".log").toFile()))
+                        .redirectOutput(Redirect.appendTo(getLogFile(node).toFile()))
                         .start());
     }
 
@@ -152,7 +173,26 @@ final class TestCluster implements AutoCloseable {
         return Objects.requireNonNull(processes.get(node));
     }
 
-    private Path getSecretsDirectory() {
+    /** Selects the build of the nodes that start from now on. */
+    void setUsesNextBuild(boolean usesNextBuild) {
+        this.usesNextBuild = usesNextBuild;
+    }
+
+    @Nullable
+    HttpsAuthority findHttpsAuthority() {
+        return httpsAuthority;
+    }
+
+    /** Returns the output of all of the node's processes. */
+    String readLog(Node node) throws IOException {
+        return Files.readString(getLogFile(node), StandardCharsets.ISO_8859_1);
+    }
+
+    private Path getLogFile(Node node) {
+        return directory.resolve(node.name() + ".log");
+    }
+
+    Path getSecretsDirectory() {
         return directory.resolve("data/secrets");
     }
 

@@ -14,12 +14,7 @@ public final class JvmCommand {
 
     /** Returns the arguments up to and including {@code role}. The caller appends the node's options. */
     public static List<String> createCommand(String role) {
-        Path codeSource = Path.of(URI.create(JvmCommand.class
-                .getProtectionDomain()
-                .getCodeSource()
-                .getLocation()
-                .toString()));
-        Path root = findInstallationRoot(codeSource);
+        Path root = findInstallationRoot();
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + root.resolve(COMMON_OPTIONS),
@@ -33,13 +28,29 @@ public final class JvmCommand {
                 "-Djava.io.tmpdir="
                         + Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath(),
                 "-cp",
-                codeSource.endsWith("saltmarsh.jar") ? codeSource.toString() : System.getProperty("java.class.path"),
+                getClassPath(),
                 "com.saltmarsh.cli.Main",
                 role));
         return command;
     }
 
-    private static Path findInstallationRoot(Path codeSource) {
+    /** Returns the class path of a node. */
+    public static String getClassPath() {
+        Path codeSource = getCodeSource();
+        return codeSource.endsWith("saltmarsh.jar") ? codeSource.toString() : System.getProperty("java.class.path");
+    }
+
+    private static Path getCodeSource() {
+        return Path.of(URI.create(JvmCommand.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toString()));
+    }
+
+    /** Returns the checkout or the unpacked release archive. */
+    public static Path findInstallationRoot() {
+        Path codeSource = getCodeSource();
         for (Path directory = codeSource.getParent(); directory != null; directory = directory.getParent()) {
             if (Files.exists(directory.resolve(COMMON_OPTIONS))) {
                 return directory;
