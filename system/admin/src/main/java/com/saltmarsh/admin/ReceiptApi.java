@@ -47,7 +47,7 @@ public final class ReceiptApi {
         return recorder;
     }
 
-    /** Keeps the daily spend and the copies for a restore current, confirms presumed bids and archives receipts, while {@code isLeader} holds. */
+    /** Keeps the daily spend and the copies for a restore current, confirms presumed bids, archives receipts and removes drained gateways, while {@code isLeader} holds. */
     public void startLeaderTasks(BooleanSupplier isLeader, PrometheusRegistry registry) {
         GaugeWithCallback.builder()
                 .name("saltmarsh_wallet_rollup_failure_seconds")
@@ -55,6 +55,7 @@ public final class ReceiptApi {
                 .callback(callback -> callback.call((double) rollup.getFailureSeconds()))
                 .register(registry);
         recorder.startLeaderTasks(isLeader);
+        new GatewayRemover(ledgerClient, clientFactory.get()).startRemoving(isLeader);
         Thread.ofPlatform()
                 .daemon()
                 .name("late-receipts")
