@@ -108,7 +108,7 @@ final class SpendRollup {
                 && command.segments().isEmpty()
                 && command.coveredRanges().isEmpty()
                 && command.coveredAmounts().isEmpty()
-                && command.recentRows().size() == rollup.recentRows().size()
+                && command.recentRows().isEmpty()
                 && command.acceptedLoss().equals(rollup.acceptedLoss())
                 && command.coveredMicros() == rollup.coveredMicros()
                 && rollup.closedDays().inheritedOpenDay() == 0;
@@ -126,18 +126,12 @@ final class SpendRollup {
 
     private AdminCommand.CommitRollup storeSegments(
             UncoveredSpend uncovered, int firstRecentDay, List<Extent> lostExtents) {
-        DailyTotals totals = uncovered.sumRollupRows();
-        List<DailyRow> recentRows = new ArrayList<>();
+        DailyTotals totals = uncovered.sumRollupRowsBefore(firstRecentDay);
         List<DailySpend.DaySegment> segments = new ArrayList<>();
         for (int epochDay : totals.getEpochDays()) {
-            List<DailyRow> rows = totals.listRows(epochDay);
-            if (epochDay >= firstRecentDay) {
-                recentRows.addAll(rows);
-            } else {
-                segments.add(storeSegment(ledgerClient, epochDay, rows));
-            }
+            segments.add(storeSegment(ledgerClient, epochDay, totals.listRows(epochDay)));
         }
-        return uncovered.createCommand(recentRows, segments, lostExtents);
+        return uncovered.createCommand(firstRecentDay, segments, lostExtents);
     }
 
     static DailySpend.DaySegment storeSegment(LedgerClient ledgerClient, int epochDay, List<DailyRow> rows) {

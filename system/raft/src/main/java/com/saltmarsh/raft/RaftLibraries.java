@@ -1,5 +1,7 @@
 package com.saltmarsh.raft;
 
+import com.alipay.sofa.jraft.util.StorageOptionsFactory;
+import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.rpc.ProtobufMsgFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +12,11 @@ import org.rocksdb.NativeLibraryLoader;
 
 /** Initializes the libraries behind the Raft log, once in each process. */
 public final class RaftLibraries {
+    /** JRaft's default keeps up to six buffers of 128 MiB in native memory, and flushes none before two are full. */
+    private static final long WRITE_BUFFER_BYTES = 16 << 20;
+
+    private static final int MAX_WRITE_BUFFER_COUNT = 4;
+
     private static boolean isLoaded;
 
     private RaftLibraries() {}
@@ -38,6 +45,12 @@ public final class RaftLibraries {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+        StorageOptionsFactory.registerRocksDBColumnFamilyOptions(
+                RocksDBLogStorage.class,
+                StorageOptionsFactory.getDefaultRocksDBColumnFamilyOptions()
+                        .setWriteBufferSize(WRITE_BUFFER_BYTES)
+                        .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
+                        .setMinWriteBufferNumberToMerge(1));
         ProtobufMsgFactory.load();
         isLoaded = true;
     }

@@ -163,7 +163,12 @@ public sealed interface AdminCommand extends Command {
     /** Has every replica store {@code rows} in a file, and returns the file's id. They count once a rollup names it. */
     record StoreDaySegment(List<DailyRow> rows) implements AdminCommand {}
 
-    /** Advances the {@link DailySpend}. {@code recentRows} and {@code acceptedLoss} replace its own, and the other lists add to it. */
+    /**
+     * Advances the {@link DailySpend}. {@code acceptedLoss} replaces its own, and the lists add to it.
+     *
+     * @param recentRows the new spend of the days that stay recent; before format version 4, all of their spend
+     * @param segments each replaces the recent rows of its day
+     */
     record CommitRollup(
             long expectedRevision,
             long coveredMicros,

@@ -1,5 +1,10 @@
 package com.saltmarsh.protocol.ledger;
 
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.Comparator;
+import java.util.ArrayList;
 import com.saltmarsh.protocol.ledger.CommandResult.Applied;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
@@ -122,7 +127,7 @@ final class DailySpendRules {
         return new CommandResult.Opened(++lastSegmentId);
     }
 
-    CommandResult commitRollup(AdminCommand.CommitRollup command, PrunedReceipts pruned) {
+    CommandResult commitRollup(AdminCommand.CommitRollup command, PrunedReceipts pruned, int formatVersion) {
         if (command.expectedRevision() != revision) {
             return new Refused(
                     Reason.SUPERSEDED,
@@ -130,7 +135,8 @@ final class DailySpendRules {
                             .formatted(revision, command.expectedRevision()));
         }
         int firstOpenDay = Math.max(closedDays.firstOpenDay(), closedDays.inheritedOpenDay());
-        if (hasRowBefore(command.recentRows(), firstOpenDay)
+        List<DailyRow> rows = formatVersion >= 4 ? mergeRecentRows(command) : command.recentRows();
+if (hasRowBefore(rows, firstOpenDay)
                 || command.segments().stream().anyMatch(segment -> segment.epochDay() < closedDays.firstOpenDay())) {
             return new Refused(Reason.SUPERSEDED, "the rollup has rows before firstOpenDay=%d".formatted(firstOpenDay));
         }
@@ -138,7 +144,7 @@ final class DailySpendRules {
         coveredMicros = command.coveredMicros();
         streams = StreamBound.mergeBounds(streams, command.streams());
         logs = LogBound.mergeBounds(logs, command.logs());
-        recentRows = command.recentRows();
+        recentRows = rows;
         segments = concatLists(segments, command.segments());
         acceptedLoss = command.acceptedLoss();
         if (!command.coveredRanges().isEmpty()) {
@@ -147,6 +153,23 @@ final class DailySpendRules {
         coveredAmounts = concatLists(coveredAmounts, command.coveredAmounts());
         closedDays = new ClosedDays(firstOpenDay, closedDays.finalBeforeDay());
         return new Applied();
+    }
+
+    /** Both lists are sorted, unless a prune has added rows, so the sort is one merge. */
+    private List<DailyRow> mergeRecentRows(AdminCommand.CommitRollup command) {
+        List<DailyRow> rows = new ArrayList<>(recentRows);
+        command.segments().forEach(segment -> rows.removeIf(row -> row.epochDay() == segment.epochDay()));
+        rows.addAll(command.recentRows());
+        rows.sort(DailyRow::compareKeys);
+        List<DailyRow> merged = new ArrayList<>(rows.size());
+        for (DailyRow row : rows) {
+            boolean hasSameKey = !merged.isEmpty() && merged.getLast().compareKeys(row) == 0;
+            DailyRow sum = hasSameKey ? merged.removeLast().addSpend(row) : row;
+            if (!sum.isZero()) {
+                merged.add(sum);
+            }
+        }
+        return Collections.unmodifiableList(merged);
     }
 
     /** The new revision refuses each rollup that was computed while the day was open. */

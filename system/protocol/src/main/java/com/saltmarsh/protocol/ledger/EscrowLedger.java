@@ -40,7 +40,8 @@ final class EscrowLedger {
     final LateReceiptRules lateReceiptRules;
     final TimeRules timeRules;
     final LegacyTimeRules legacyTimeRules;
-    private final ReportRules reportRules;
+    private final LeaseOrder leaseOrder;
+private final ReportRules reportRules;
     private final RecoveryRules recoveryRules;
 
     EscrowLedger(LedgerSnapshot snapshot, EventListener listener, IntConsumer campaignListener) {
@@ -50,7 +51,8 @@ final class EscrowLedger {
         adjustmentIds = new AdjustmentIds(snapshot.nextAdjustmentId(), recoveredReceipts);
         escrow = new Escrow(campaigns, recoveredReceipts, adjustmentIds, campaignListener);
         leases = new LeaseTable(snapshot.leases(), escrow, listener);
-        validator = new ReportValidator(campaigns, leases, escrow);
+        leaseOrder = new LeaseOrder(leases);
+validator = new ReportValidator(campaigns, leases, escrow);
         standingSliceRules = new StandingSliceRules(campaigns, leases, escrow);
         reportRules = new ReportRules(campaigns, leases, escrow, standingSliceRules);
         recoveryRules = new RecoveryRules(leases, escrow, listener);
@@ -62,6 +64,7 @@ final class EscrowLedger {
 
     /** Precedes each entry. */
     void startEntry(long term, int formatVersion) {
+leaseOrder.invalidateSummaries();
         if (formatVersion >= 4) {
             adjustmentIds.startCounter();
         }
@@ -205,18 +208,20 @@ final class EscrowLedger {
             long backupMillis = restore.asOfMillis();
             asOfMillis = backupMillis > readStartMillis ? 0 : backupMillis;
         }
-        for (CellLease lease : leases.getLeases()) {
-            long leaseMillis = lease.progress.asOfMillis();
-            Long overdueMillis = overdueLeases.isEmpty() ? null : overdueLeases.get(lease.getId());
-            if (overdueMillis != null && lease.couldHoldMoney(campaignIndex, campaigns.getAccounts())) {
+        Accounts accounts = campaigns.getAccounts();
+        for (Map.Entry<Long, Long> overdue : overdueLeases.entrySet()) {
+            CellLease lease = leases.findLease(overdue.getKey());
+            if (lease != null && lease.couldHoldMoney(campaignIndex, accounts)) {
                 isOverdue = true;
-                leaseMillis = Math.min(leaseMillis, overdueMillis);
-            }
-            if (leaseMillis < asOfMillis && lease.couldHoldMoney(campaignIndex, campaigns.getAccounts())) {
-                asOfMillis = leaseMillis;
+                asOfMillis = Math.min(asOfMillis, overdue.getValue());
             }
         }
-        Accounts accounts = campaigns.getAccounts();
+        for (CellLease lease : leaseOrder.listByAsOf()) {
+            if (lease.progress.asOfMillis() >= asOfMillis || lease.couldHoldMoney(campaignIndex, accounts)) {
+                asOfMillis = Math.min(asOfMillis, lease.progress.asOfMillis());
+                break;
+            }
+        }
         long budgetMicros = campaigns.getBudgetInForceMicros(campaignIndex);
         return new SpendReport(
                 campaigns.getDefinition(campaignIndex).id(),
@@ -233,7 +238,10 @@ final class EscrowLedger {
     /** Returns whether every cell that could bid has the latest definition. */
     boolean isDefinitionBound(int campaignIndex) {
         long revision = campaigns.getCatalog().getEntry(campaignIndex).revision();
-        // Only a pause makes the ledger refuse the refills and grants that are already appended.
+        if (isRevisionConfirmed(revision)) {
+return true;
+}
+// Only a pause makes the ledger refuse the refills and grants that are already appended.
         boolean canLeaseMoney = !campaigns.getDefinition(campaignIndex).isPaused();
         for (CellLease lease : leases.getLeases()) {
             if (lease.progress.catalogVersion() < revision
@@ -246,11 +254,6 @@ final class EscrowLedger {
     }
 
     private boolean isRevisionConfirmed(long revision) {
-        for (CellLease lease : leases.getLeases()) {
-            if (lease.progress.catalogVersion() < revision) {
-                return false;
-            }
-        }
-        return true;
+        return revision <= leaseOrder.getMinCatalogVersion();
     }
 }

@@ -80,7 +80,11 @@ public record LedgerSnapshot(
             @Since(2) long restoreId,
             @Since(2) ClosedStreamTable.Archive streamArchive) {}
 
-    /** The state of a {@link CellLease}. */
+    /**
+     * The state of a {@link CellLease}.
+     *
+     * @param lostGrantLimitsLeaseId an earlier lease whose {@code lostGrantLimits} this one shares, or 0
+     */
     public record Lease(
             long id,
             LeaseTerms terms,
@@ -99,7 +103,8 @@ public record LedgerSnapshot(
             @Since(3) LongColumn lostGrantLimits,
             @Since(3) boolean retiredFlag,
             @Since(3) long minReceiptMillis,
-            @Since(4) StandingCredits lastCredits) {}
+            @Since(4) StandingCredits lastCredits,
+@Since(4) long lostGrantLimitsLeaseId) {}
 
     /** The state of a {@link LedgerStream}. */
     public record Stream(

@@ -1,5 +1,7 @@
 package com.saltmarsh.protocol.ledger;
 
+import java.util.Map;
+import java.util.HashMap;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LongColumn;
 import java.util.ArrayList;
@@ -11,8 +13,13 @@ import java.util.Objects;
 final class LostGrantLimiter {
     private static final long NO_TERM = -1;
 
+    private record Limits(long grantTerm, LongColumn column) {}
+
     private final Accounts accounts;
     private final List<CellLease> limitedLeases = new ArrayList<>();
+
+    /** Leases of one grant term that get their limits together share a column, which this list has once. */
+    private final List<Limits> distinctLimits = new ArrayList<>();
     /** Every lease with grants of another term is in {@link #limitedLeases}. */
     private long checkedTerm = NO_TERM;
 
@@ -22,22 +29,24 @@ final class LostGrantLimiter {
 
     /** Precedes each entry of {@code term}. Gives limits to the leases whose grant term has ended. */
     void startEntry(long term, Collection<CellLease> leases, int campaignCount) {
-        if (term == checkedTerm) {
-            limitedLeases.removeIf(lease -> lease.state == LeaseState.CLOSED);
+        if (term == checkedTerm && !limitedLeases.removeIf(lease -> lease.state == LeaseState.CLOSED)) {
             return;
         }
         checkedTerm = term;
         limitedLeases.clear();
-        LongColumn availableMicros = null;
+        distinctLimits.clear();
+        Map<Long, LongColumn> newColumnsByTerm = new HashMap<>();
         for (CellLease lease : leases) {
             if (lease.lostGrantLimits == null && lease.grantTerm != 0 && lease.grantTerm != term) {
-                if (availableMicros == null) {
-                    availableMicros = copyAvailableMicros(campaignCount);
-                }
-                lease.lostGrantLimits = availableMicros.copy();
+                lease.lostGrantLimits =
+                        newColumnsByTerm.computeIfAbsent(lease.grantTerm, _ -> copyAvailableMicros(campaignCount));
             }
             if (lease.lostGrantLimits != null) {
                 limitedLeases.add(lease);
+                var limits = new Limits(lease.grantTerm, lease.lostGrantLimits);
+                if (!distinctLimits.contains(limits)) {
+                    distinctLimits.add(limits);
+                }
             }
         }
     }
@@ -62,8 +71,8 @@ final class LostGrantLimiter {
 
     /** Follows each payment from the campaign's available money to a lease, a pool or a budget decrease. */
     void lowerLimits(int campaignIndex) {
-        for (int index = 0; index < limitedLeases.size(); index++) {
-            LongColumn limits = Objects.requireNonNull(limitedLeases.get(index).lostGrantLimits);
+        for (int index = 0; index < distinctLimits.size(); index++) {
+            LongColumn limits = distinctLimits.get(index).column();
             long availableMicros = accounts.getAvailableMicros(campaignIndex);
             if (availableMicros < limits.get(campaignIndex)) {
                 limits.set(campaignIndex, availableMicros);
@@ -73,9 +82,9 @@ final class LostGrantLimiter {
 
     /** Precedes the payment of {@code micros} for lost grants of {@code grantTerm}, whose leases share one limit. */
     void deductOverdraft(long grantTerm, int campaignIndex, long micros) {
-        for (CellLease lease : limitedLeases) {
-            if (lease.grantTerm == grantTerm) {
-                LongColumn limits = Objects.requireNonNull(lease.lostGrantLimits);
+        for (Limits termLimits : distinctLimits) {
+            if (termLimits.grantTerm() == grantTerm) {
+                LongColumn limits = termLimits.column();
                 limits.set(campaignIndex, Math.max(0, limits.get(campaignIndex) - micros));
             }
         }

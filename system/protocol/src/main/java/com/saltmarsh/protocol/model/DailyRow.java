@@ -24,6 +24,31 @@ public record DailyRow(
         return new DailyRow(newEpochDay, campaignIndex, newChangeCount, bidCount, confirmedMicros, presumedMicros);
     }
 
+    /** Orders by day, campaign index and change count. */
+    public int compareKeys(DailyRow other) {
+        if (epochDay != other.epochDay) {
+            return Integer.compare(epochDay, other.epochDay);
+        }
+        return campaignIndex != other.campaignIndex
+                ? Integer.compare(campaignIndex, other.campaignIndex)
+                : Integer.compare(changeCount, other.changeCount);
+    }
+
+    /** Returns this row plus the amounts of {@code other}. */
+    public DailyRow addSpend(DailyRow other) {
+        return new DailyRow(
+                epochDay,
+                campaignIndex,
+                changeCount,
+                bidCount + other.bidCount,
+                Math.addExact(confirmedMicros, other.confirmedMicros),
+                Math.addExact(presumedMicros, other.presumedMicros));
+    }
+
+    public boolean isZero() {
+        return bidCount == 0 && presumedMicros == 0;
+    }
+
     @Override
     public void write(WireWriter output) {
         output.writeLong(epochDay);

@@ -96,7 +96,7 @@ public final class DailyTotals {
                             sums.confirmedMicros,
                             sums.presumedMicros);
                 })
-                .filter(row -> row.bidCount() != 0 || row.presumedMicros() != 0)
+                .filter(row -> !row.isZero())
                 .toList();
     }
 }

@@ -52,10 +52,12 @@ public final class LongColumn implements Writable {
     }
 
     public void forEachNonZero(Amounts.Visitor visitor) {
-        for (int index = 0; index < pageCount * PAGE_SIZE; index++) {
-            long value = get(index);
-            if (value != 0) {
-                visitor.visit(index, value);
+        for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
+            for (int offset = 0; offset < PAGE_SIZE && pages[pageIndex] != ZERO_PAGE; offset++) {
+                long value = pages[pageIndex][offset];
+                if (value != 0) {
+                    visitor.visit(pageIndex * PAGE_SIZE + offset, value);
+                }
             }
         }
     }

@@ -206,22 +206,23 @@ public final class UncoveredSpend {
 
     /** Returns the totals of everything that is in no segment. */
     public DailyTotals sumUnstoredRows() {
-        DailyTotals totals = sumRollupRows();
+        DailyTotals totals = sumRollupRowsBefore(Integer.MAX_VALUE);
         undecidedTotals.listRows().forEach(totals::addRow);
         return totals;
     }
 
-    /** Returns the totals that the next rollup has to store. */
-    public DailyTotals sumRollupRows() {
+    /** Returns the totals before {@code endDay} that are in no segment once the next rollup has covered the receipts. */
+    public DailyTotals sumRollupRowsBefore(int endDay) {
         var totals = new DailyTotals();
-        ledger.getDailySpend().recentRows().forEach(totals::addRow);
-        newTotals.listRows().forEach(totals::addRow);
+        Stream.concat(ledger.getDailySpend().recentRows().stream(), newTotals.listRows().stream())
+                .filter(row -> row.epochDay() < endDay)
+                .forEach(totals::addRow);
         return totals;
     }
 
-    /** Returns the command that covers the readable receipts, and accepts the loss and {@code lostExtents}. */
+    /** Returns the command that covers the readable receipts, and accepts the loss and {@code lostExtents}. {@code segments} have the days before {@code firstRecentDay}. */
     public AdminCommand.CommitRollup createCommand(
-            List<DailyRow> recentRows, List<DailySpend.DaySegment> segments, List<Extent> lostExtents) {
+            int firstRecentDay, List<DailySpend.DaySegment> segments, List<Extent> lostExtents) {
         DailySpend rollup = ledger.getDailySpend();
         Map<Long, Long> coveredPositions = LogBound.mapPositions(rollup.logs());
         List<LogBound> logs = new ArrayList<>();
@@ -255,9 +256,7 @@ public final class UncoveredSpend {
                 rollup.revision(),
                 rollup.coveredMicros() + newTotals.getTotalConfirmedMicros(),
                 streams,
-                logs,
-                recentRows,
-                segments,
+                logs, newTotals.listRows().stream().filter(row -> row.epochDay() >= firstRecentDay).toList(), segments,
                 new ReceiptLoss(loss.micros(), loss.leaseIds(), acceptedExtents),
                 Stream.concat(newRanges.listRanges().stream(), lateRanges).toList(),
                 newAmounts);
