@@ -35,7 +35,7 @@ final class StandingSliceRules {
         command.withdrawals().forEach(escrow::withdrawFromPool);
         command.deposits().forEach((campaignIndex, micros) -> {
             // A pause or a decrease has emptied the pool, and the leader may have appended this before it knew of them.
-            if (!campaigns.getDefinition(campaignIndex).isPaused()
+            if (!campaigns.getPricing(campaignIndex).isPaused()
                     && accounts.getPendingDecreaseMicros(campaignIndex) == 0) {
                 escrow.depositInPool(campaignIndex, micros);
             }

@@ -27,7 +27,7 @@ public record CampaignDefinition(
         long maxPriceMicros,
         long activeUntilMillis,
         byte[] matchingBytes,
-        byte[] markupBytes) {
+        byte[] markupBytes) implements Pricing {
 
     /**
      * Upgrades a definition that an earlier release stored, from whichever log, snapshot or backup it is read. Two
@@ -109,13 +109,9 @@ public record CampaignDefinition(
         return matchingBytes.length + markupBytes.length;
     }
 
-    public boolean isActiveAt(long epochMillis) {
-        return !isPaused() && epochMillis <= activeUntilMillis;
-    }
 
-    public boolean isPaused() {
-        return activeUntilMillis == 0;
-    }
+
+
 
     public boolean hasSameContent(CampaignDefinition other) {
         return Arrays.equals(matchingBytes, other.matchingBytes) && Arrays.equals(markupBytes, other.markupBytes);

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.wallet;
 
+import com.saltmarsh.protocol.model.SparseTotals;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -8,7 +9,7 @@ import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.StandingSlices;
 import com.saltmarsh.protocol.model.Amounts;
-import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.Pricing;
 import com.saltmarsh.protocol.model.LongColumn;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
@@ -30,8 +31,8 @@ final class PoolManager {
     /** The standing slices once every appended command is applied. */
     private final LongColumn appendedSlices;
 
-    private final LongColumn uncommittedDeposits = new LongColumn();
-    private final LongColumn uncommittedWithdrawals = new LongColumn();
+    private final SparseTotals uncommittedDeposits = new SparseTotals();
+    private final SparseTotals uncommittedWithdrawals = new SparseTotals();
 
     /** For each block of campaigns, the newest lease whose slices its pools have, up to the index in {@link #fundedEnds}. */
     private final LongColumn fundedLeaseIds = new LongColumn();
@@ -119,16 +120,16 @@ final class PoolManager {
 
     private void sizeCampaign(
             int campaignIndex, Fleet fleet, boolean isContended, boolean fundsAdoptions, SetStandingSlices command) {
-        CampaignDefinition definition = campaigns.getDefinition(campaignIndex);
+        Pricing pricing = campaigns.getPricing(campaignIndex);
         long capMicros = capFunction.applyAsLong(campaignIndex);
         long cellMicros = slices.getTotalMicros(campaignIndex);
         long renewalMicros = fundsAdoptions || fleet.hasAdopter()
-                ? SlicePolicy.computeRenewalPool(capMicros, cellMicros, fleet.cellCount(), definition.maxPriceMicros())
+                ? SlicePolicy.computeRenewalPool(capMicros, cellMicros, fleet.cellCount(), pricing.maxPriceMicros())
                 : 0;
 
         long sliceMicros = appendedSlices.get(campaignIndex);
         long targetMicros = SlicePolicy.computeStandingSlice(
-                capMicros, fleet.cellCount(), definition.bidPriceMicros(), definition.maxPriceMicros());
+                capMicros, fleet.cellCount(), pricing.bidPriceMicros(), pricing.maxPriceMicros());
         // A change gives each adopter a difference, so it is made only for a new lease, for renewals, or to free the
         // row.
         boolean isSliceInUse = fundsAdoptions || renewalMicros > 0 || targetMicros == 0;

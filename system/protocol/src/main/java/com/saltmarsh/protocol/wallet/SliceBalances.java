@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.wallet;
 
+import com.saltmarsh.protocol.model.SparseTotals;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -27,7 +28,7 @@ final class SliceBalances {
         private final Int2LongOpenHashMap statedBalances = new Int2LongOpenHashMap();
 
         /** What the stated balances add to the ledger's slices. */
-        private final Int2LongOpenHashMap corrections = new Int2LongOpenHashMap();
+        private final SparseTotals corrections = new SparseTotals();
 
         private CellBalances(CellLease lease) {
             this.lease = lease;
@@ -62,24 +63,16 @@ final class SliceBalances {
         }
 
         private void setCorrection(int campaignIndex, long micros) {
-            long previousMicros =
-                    micros == 0 ? corrections.remove(campaignIndex) : corrections.put(campaignIndex, micros);
-            if (micros != previousMicros) {
-                correctionTotals.add(campaignIndex, micros - previousMicros);
-            }
-        }
-
-        private void clearCorrections() {
-            corrections
-                    .int2LongEntrySet()
-                    .fastForEach(entry -> correctionTotals.add(entry.getIntKey(), -entry.getLongValue()));
+            long deltaMicros = micros - corrections.get(campaignIndex);
+            corrections.add(campaignIndex, deltaMicros);
+            correctionTotals.add(campaignIndex, deltaMicros);
         }
     }
 
     private final Accounts accounts;
     private final LeaseTable leases;
     private final IdentityHashMap<CellLease, CellBalances> byLease = new IdentityHashMap<>();
-    private final LongColumn correctionTotals = new LongColumn();
+    private final SparseTotals correctionTotals = new SparseTotals();
     private List<CellLease> fencedLeases = List.of();
 
     SliceBalances(Ledger ledger) {
@@ -106,7 +99,7 @@ final class SliceBalances {
                 .toList();
         byLease.forEach((lease, balances) -> {
             if (!lease.isOpen()) {
-                balances.clearCorrections();
+                correctionTotals.subtractAll(balances.corrections);
             }
         });
         byLease.keySet().removeIf(lease -> !lease.isOpen());
