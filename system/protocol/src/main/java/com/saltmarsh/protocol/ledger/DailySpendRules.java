@@ -1,10 +1,5 @@
 package com.saltmarsh.protocol.ledger;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Comparator;
-import java.util.ArrayList;
 import com.saltmarsh.protocol.ledger.CommandResult.Applied;
 import com.saltmarsh.protocol.ledger.CommandResult.Reason;
 import com.saltmarsh.protocol.ledger.CommandResult.Refused;
@@ -17,6 +12,8 @@ import com.saltmarsh.protocol.ledger.PrunedReceipts.StreamBound;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.DailyTotals;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -136,7 +133,7 @@ final class DailySpendRules {
         }
         int firstOpenDay = Math.max(closedDays.firstOpenDay(), closedDays.inheritedOpenDay());
         List<DailyRow> rows = formatVersion >= 4 ? mergeRecentRows(command) : command.recentRows();
-if (hasRowBefore(rows, firstOpenDay)
+        if (hasRowBefore(rows, firstOpenDay)
                 || command.segments().stream().anyMatch(segment -> segment.epochDay() < closedDays.firstOpenDay())) {
             return new Refused(Reason.SUPERSEDED, "the rollup has rows before firstOpenDay=%d".formatted(firstOpenDay));
         }

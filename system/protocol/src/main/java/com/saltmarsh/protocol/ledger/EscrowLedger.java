@@ -41,7 +41,7 @@ final class EscrowLedger {
     final TimeRules timeRules;
     final LegacyTimeRules legacyTimeRules;
     private final LeaseOrder leaseOrder;
-private final ReportRules reportRules;
+    private final ReportRules reportRules;
     private final RecoveryRules recoveryRules;
 
     EscrowLedger(LedgerSnapshot snapshot, EventListener listener, IntConsumer campaignListener) {
@@ -52,7 +52,7 @@ private final ReportRules reportRules;
         escrow = new Escrow(campaigns, recoveredReceipts, adjustmentIds, campaignListener);
         leases = new LeaseTable(snapshot.leases(), escrow, listener);
         leaseOrder = new LeaseOrder(leases);
-validator = new ReportValidator(campaigns, leases, escrow);
+        validator = new ReportValidator(campaigns, leases, escrow);
         standingSliceRules = new StandingSliceRules(campaigns, leases, escrow);
         reportRules = new ReportRules(campaigns, leases, escrow, standingSliceRules);
         recoveryRules = new RecoveryRules(leases, escrow, listener);
@@ -64,7 +64,7 @@ validator = new ReportValidator(campaigns, leases, escrow);
 
     /** Precedes each entry. */
     void startEntry(long term, int formatVersion) {
-leaseOrder.invalidateSummaries();
+        leaseOrder.invalidateSummaries();
         if (formatVersion >= 4) {
             adjustmentIds.startCounter();
         }
@@ -239,9 +239,9 @@ leaseOrder.invalidateSummaries();
     boolean isDefinitionBound(int campaignIndex) {
         long revision = campaigns.getCatalog().getEntry(campaignIndex).revision();
         if (isRevisionConfirmed(revision)) {
-return true;
-}
-// Only a pause makes the ledger refuse the refills and grants that are already appended.
+            return true;
+        }
+        // Only a pause makes the ledger refuse the refills and grants that are already appended.
         boolean canLeaseMoney = !campaigns.getDefinition(campaignIndex).isPaused();
         for (CellLease lease : leases.getLeases()) {
             if (lease.progress.catalogVersion() < revision

@@ -104,7 +104,7 @@ public record LedgerSnapshot(
             @Since(3) boolean retiredFlag,
             @Since(3) long minReceiptMillis,
             @Since(4) StandingCredits lastCredits,
-@Since(4) long lostGrantLimitsLeaseId) {}
+            @Since(4) long lostGrantLimitsLeaseId) {}
 
     /** The state of a {@link LedgerStream}. */
     public record Stream(

@@ -1,13 +1,12 @@
 package com.saltmarsh.protocol.ledger;
 
-import java.util.Map;
-import java.util.HashMap;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.LongColumn;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 
 /** Maintains each lease's {@link CellLease#lostGrantLimits}. Its own fields are caches, which no snapshot needs. */
 final class LostGrantLimiter {

@@ -27,7 +27,8 @@ public record CampaignDefinition(
         long maxPriceMicros,
         long activeUntilMillis,
         byte[] matchingBytes,
-        byte[] markupBytes) implements Pricing {
+        byte[] markupBytes)
+        implements Pricing {
 
     /**
      * Upgrades a definition that an earlier release stored, from whichever log, snapshot or backup it is read. Two
@@ -108,10 +109,6 @@ public record CampaignDefinition(
     public int getByteCount() {
         return matchingBytes.length + markupBytes.length;
     }
-
-
-
-
 
     public boolean hasSameContent(CampaignDefinition other) {
         return Arrays.equals(matchingBytes, other.matchingBytes) && Arrays.equals(markupBytes, other.markupBytes);

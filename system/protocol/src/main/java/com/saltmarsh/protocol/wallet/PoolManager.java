@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.wallet;
 
-import com.saltmarsh.protocol.model.SparseTotals;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -9,8 +8,9 @@ import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.StandingSlices;
 import com.saltmarsh.protocol.model.Amounts;
-import com.saltmarsh.protocol.model.Pricing;
 import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.Pricing;
+import com.saltmarsh.protocol.model.SparseTotals;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
 

@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.wallet;
 
-import com.saltmarsh.protocol.model.SparseTotals;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -8,7 +7,7 @@ import com.saltmarsh.protocol.ledger.LeaseTable;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
 import com.saltmarsh.protocol.model.LeaseState;
-import com.saltmarsh.protocol.model.LongColumn;
+import com.saltmarsh.protocol.model.SparseTotals;
 import com.saltmarsh.protocol.model.StandingCredits;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.IdentityHashMap;

@@ -256,7 +256,11 @@ public final class UncoveredSpend {
                 rollup.revision(),
                 rollup.coveredMicros() + newTotals.getTotalConfirmedMicros(),
                 streams,
-                logs, newTotals.listRows().stream().filter(row -> row.epochDay() >= firstRecentDay).toList(), segments,
+                logs,
+                newTotals.listRows().stream()
+                        .filter(row -> row.epochDay() >= firstRecentDay)
+                        .toList(),
+                segments,
                 new ReceiptLoss(loss.micros(), loss.leaseIds(), acceptedExtents),
                 Stream.concat(newRanges.listRanges().stream(), lateRanges).toList(),
                 newAmounts);
