@@ -906,6 +906,7 @@ components:
     Price: {type: integer, format: int64, minimum: 1, maximum: 1000000000000, description: Micros per impression}
     Time: {type: string, format: date-time}
     Values: {type: array, maxItems: 10000, items: {type: string, minLength: 1, maxLength: 256}}
+    Url: {type: string, maxLength: 2048, description: "An http or https URL, which may have macros"}
     Codes: {type: array, maxItems: 64, items: {type: integer, minimum: 1}}
     Campaign:
       type: object
@@ -963,6 +964,9 @@ components:
         categories: {type: array, maxItems: 64, items: {type: string}}
         category_taxonomy: {type: integer, minimum: 1, default: 1, description: "AdCOM Category Taxonomies; 1 is IAB 1.0"}
         attributes: {$ref: "#/components/schemas/Codes", description: AdCOM Creative Attributes}
+        win_notice_url: {$ref: "#/components/schemas/Url", description: The nurl of its bids}
+        billing_notice_url: {$ref: "#/components/schemas/Url", description: The burl of its bids}
+        loss_notice_url: {$ref: "#/components/schemas/Url", description: The lurl of its bids}
         language: {type: string, description: An ISO 639-1 code or a BCP 47 tag}
         app_bundle: {type: string, description: The store id of the advertised app}
         mime_types: {type: array, maxItems: 64, items: {type: string}, description: The types of content that the markup loads}

@@ -197,6 +197,9 @@ export const CREATIVE_FIELDS = [
 
 /** The fields that most creatives leave empty. @type {Field[]} */
 export const ADVANCED_CREATIVE_FIELDS = [
+{ path: "win_notice_url", label: "Win notice URL", type: TEXT, help: "Notices do not change what is charged." },
+{ path: "billing_notice_url", label: "Billing notice URL", type: TEXT },
+{ path: "loss_notice_url", label: "Loss notice URL", type: TEXT },
   { path: "language", label: "Language", type: TEXT },
   { path: "app_bundle", label: "Advertised app", type: TEXT },
   { path: "mime_types", label: "Loaded MIME types", type: LIST },

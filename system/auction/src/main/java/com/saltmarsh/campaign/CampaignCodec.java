@@ -44,7 +44,7 @@ public final class CampaignCodec {
                         creative.advertiserDomain(),
                         creative.categories(),
                         creative.metadata(),
-                        Version2MarkupAnalyzer.analyzeMarkup(creative.format(), creative.markup())))
+                        Version2MarkupAnalyzer.analyzeMarkup(creative.format(), creative.markup()), creative.noticeUrls()))
                 .toList();
         return encode(campaign.withBudgetMicros(0).withCreatives(creatives), 2);
     }
@@ -207,7 +207,7 @@ public final class CampaignCodec {
                 reader.readString(),
                 readStrings(reader),
                 version == FIRST_VERSION ? CreativeMetadata.NONE : readMetadata(reader),
-                version == FIRST_VERSION ? MarkupFacts.NONE : readFacts(reader, version));
+                version == FIRST_VERSION ? MarkupFacts.NONE : readFacts(reader, version), NoticeUrls.NONE);
     }
 
     private static void writeMetadata(CreativeMetadata metadata, WireWriter writer) {

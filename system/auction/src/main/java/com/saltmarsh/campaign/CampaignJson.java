@@ -133,7 +133,7 @@ public final class CampaignJson {
                 fields.readString("markup"),
                 fields.readString("advertiser_domain"),
                 fields.readStrings("categories"),
-                readMetadata(fields));
+                readMetadata(fields)).withNoticeUrls(new NoticeUrls(fields.readString("win_notice_url"), fields.readString("billing_notice_url"), fields.readString("loss_notice_url")));
     }
 
     private static CreativeMetadata readMetadata(JsonFields fields) {
@@ -167,6 +167,9 @@ public final class CampaignJson {
         putOptionalString(tree, "advertiser_domain", creative.advertiserDomain());
         creative.categories().forEach(tree.putArray("categories")::add);
         writeMetadata(creative.metadata(), tree);
+putOptionalString(tree, "win_notice_url", creative.noticeUrls().winUrl());
+putOptionalString(tree, "billing_notice_url", creative.noticeUrls().billingUrl());
+putOptionalString(tree, "loss_notice_url", creative.noticeUrls().lossUrl());
     }
 
     /** Writes only what is declared. */

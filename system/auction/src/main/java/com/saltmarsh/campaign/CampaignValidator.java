@@ -1,5 +1,6 @@
 package com.saltmarsh.campaign;
 
+import java.util.regex.Matcher;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -28,7 +29,13 @@ public final class CampaignValidator {
 
     public static final int MAX_MARKUP_BYTES = 256 * 1024;
 
-    private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
+    public static final int MAX_URL_LENGTH = 2048;
+
+/** Bounds how much a text grows in a bid. */
+public static final int MAX_MACROS = 256;
+
+private static final Pattern HTTP_URL = Pattern.compile("(?i)https?://(?![/?#])[!-~&&[^\"<>]]++");
+private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
     private static final Pattern LANGUAGE_TAG = Pattern.compile("\\p{Alpha}{2,3}(-\\p{Alnum}{1,8}){0,8}");
     private static final Pattern MIME_TYPE = Pattern.compile("[\\w.+-]{1,127}/[\\w.+-]{1,127}");
     private static final Pattern APP_BUNDLE = Pattern.compile("\\w[\\w.-]{0,255}");
@@ -157,7 +164,38 @@ public final class CampaignValidator {
         }
         checkList(path + ".categories", creative.categories(), MAX_CATEGORIES, this::checkValue);
         checkMetadata(path, creative.metadata());
+checkMacros(path + ".markup", creative.markup());
+checkOptionalUrl(path + ".win_notice_url", creative.noticeUrls().winUrl());
+checkOptionalUrl(path + ".billing_notice_url", creative.noticeUrls().billingUrl());
+checkOptionalUrl(path + ".loss_notice_url", creative.noticeUrls().lossUrl());
+}
+
+private void checkOptionalUrl(String path, String url) {
+    if (!url.isEmpty()) {
+        checkUrl(path, url);
     }
+}
+
+private void checkUrl(String path, String url) {
+    checkName(path, url, MAX_URL_LENGTH);
+    checkSyntax(path, url, HTTP_URL, "an http:// or https:// URL in ASCII, without spaces or quotation marks");
+    checkMacros(path, url);
+}
+
+/** A misspelled macro would reach the tracker as text. */
+private void checkMacros(String path, String text) {
+    Matcher matcher = Macro.SYNTAX.matcher(text);
+    for (int count = 1; matcher.find(); count++) {
+        if (Macro.findByText(matcher.group()) == null) {
+            addError(path, matcher.group(), "must be one of the macros " + List.of(Macro.values()));
+            return;
+        }
+        if (count > MAX_MACROS) {
+            errors.add(new FieldError(path, "must have at most %d macros".formatted(MAX_MACROS)));
+            return;
+        }
+    }
+}
 
     private void checkMetadata(String path, CreativeMetadata metadata) {
         checkCode(path + ".category_taxonomy", metadata.categoryTaxonomy());

@@ -18,9 +18,10 @@ public record Creative(
         String advertiserDomain,
         List<String> categories,
         CreativeMetadata metadata,
-        MarkupFacts facts) {
+        MarkupFacts facts,
+NoticeUrls noticeUrls) {
 
-    private static final String CATEGORY_SEPARATORS = ",;|";
+private static final String CATEGORY_SEPARATORS = ",;|";
 
     /** The kind of impression that a creative fits. */
     public enum Format {
@@ -51,7 +52,7 @@ public record Creative(
                 advertiserDomain,
                 categories,
                 metadata,
-                MarkupAnalyzer.analyzeMarkup(format, markup));
+                MarkupAnalyzer.analyzeMarkup(format, markup), NoticeUrls.NONE);
     }
 
     /** Creates a creative that declares no metadata. */
@@ -104,8 +105,12 @@ public record Creative(
     /** Returns the creative with facts that are derived from its markup again. */
     public Creative deriveFacts() {
         return new Creative(
-                id, format, width, height, durationSeconds, mimeType, markup, advertiserDomain, categories, metadata);
-    }
+                id, format, width, height, durationSeconds, mimeType, markup, advertiserDomain, categories, metadata).withNoticeUrls(noticeUrls);
+}
+
+public Creative withNoticeUrls(NoticeUrls newUrls) {
+return new Creative(id, format, width, height, durationSeconds, mimeType, markup, advertiserDomain, categories, metadata, facts, newUrls);
+}
 
     /** Removes or restores markup that is stored separately. The facts stay. */
     public Creative withStoredMarkup(String storedMarkup) {
@@ -119,7 +124,6 @@ public record Creative(
                 storedMarkup,
                 advertiserDomain,
                 categories,
-                metadata,
-                facts);
+                metadata, facts, noticeUrls);
     }
 }

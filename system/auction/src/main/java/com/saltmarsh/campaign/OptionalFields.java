@@ -1,5 +1,11 @@
 package com.saltmarsh.campaign;
 
+import java.util.function.UnaryOperator;
+import java.util.List;
+import java.util.ArrayList;
+import com.saltmarsh.wire.WireFormatException;
+import com.saltmarsh.wire.Codecs;
+import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 
@@ -10,16 +16,28 @@ import com.saltmarsh.wire.WireWriter;
 final class OptionalFields {
     /** The order is part of the stored format. */
     private enum Tag {
-        NAME
-    }
+        NAME,
+/** A creative's index, and its value. */
+NOTICE_URLS
+}
 
-    private OptionalFields() {}
+    private static final Codec<NoticeUrls> NOTICE_URLS_CODEC = Codecs.deriveCodec(NoticeUrls.class);
+
+private OptionalFields() {}
 
     static void writeFields(Campaign campaign, WireWriter writer) {
         if (!campaign.name().isEmpty()) {
             writer.writeEnum(Tag.NAME);
             writer.writeString(campaign.name());
-        }
+}
+for (int index = 0; index < campaign.creatives().size(); index++) {
+    Creative creative = campaign.creatives().get(index);
+    if (!creative.noticeUrls().equals(NoticeUrls.NONE)) {
+        writer.writeEnum(Tag.NOTICE_URLS);
+        writer.writeInt(index);
+        NOTICE_URLS_CODEC.write(creative.noticeUrls(), writer);
+    }
+}
     }
 
     /** Returns {@code campaign} with the fields from the position of {@code reader} to its end. */
@@ -28,8 +46,18 @@ final class OptionalFields {
         while (reader.hasRemaining()) {
             result = switch (reader.readEnum(Tag.values())) {
                 case NAME -> result.withName(reader.readString());
+case NOTICE_URLS -> editCreative(result, reader.readInt(), creative -> creative.withNoticeUrls(NOTICE_URLS_CODEC.read(reader)));
             };
         }
         return result;
+}
+
+private static Campaign editCreative(Campaign campaign, int index, UnaryOperator<Creative> edit) {
+    List<Creative> creatives = new ArrayList<>(campaign.creatives());
+    if (index < 0 || index >= creatives.size()) {
+        throw new WireFormatException("creativeIndex=%d must be below size=%d".formatted(index, creatives.size()));
     }
+    creatives.set(index, edit.apply(creatives.get(index)));
+    return campaign.withCreatives(List.copyOf(creatives));
+}
 }

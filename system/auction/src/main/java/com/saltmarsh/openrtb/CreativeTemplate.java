@@ -1,5 +1,7 @@
 package com.saltmarsh.openrtb;
 
+import org.jspecify.annotations.Nullable;
+import com.saltmarsh.campaign.Macro;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
@@ -14,11 +16,17 @@ public final class CreativeTemplate {
     /** JSON object members, each preceded by a comma. */
     final byte[] members;
 
-    private final String seat;
+    /** The members that have macros, or null. They are separate so that other creatives are one array to copy. */
+    final @Nullable MacroText macroMembers;
 
-    private CreativeTemplate(byte[] members, String seat) {
+    private final String seat;
+    private final int byteCount;
+
+    private CreativeTemplate(byte[] members, @Nullable MacroText macroMembers, String seat) {
         this.members = members;
+        this.macroMembers = macroMembers;
         this.seat = seat;
+        byteCount = members.length + (macroMembers == null ? 0 : macroMembers.getMaxByteCount());
     }
 
     public static CreativeTemplate of(Campaign campaign, int creativeIndex) {
@@ -27,7 +35,15 @@ public final class CreativeTemplate {
         var json = new StringBuilder();
         json.append(",\"cid\":").append(quoteString(campaign.id()));
         json.append(",\"crid\":").append(quoteString(creative.id()));
-        json.append(",\"adm\":").append(quoteString(creative.markup()));
+        var content = new StringBuilder();
+appendString(content, "nurl", creative.noticeUrls().winUrl());
+appendString(content, "burl", creative.noticeUrls().billingUrl());
+appendString(content, "lurl", creative.noticeUrls().lossUrl());
+content.append(",\"adm\":").append(quoteString(creative.markup()));
+boolean hasMacros = Macro.SYNTAX.matcher(content).find();
+if (!hasMacros) {
+    json.append(content);
+}
         String domain = creative.getAdvertiserHost();
         json.append(",\"adomain\":[")
                 .append(domain.isEmpty() ? "" : quoteString(domain))
@@ -57,11 +73,12 @@ public final class CreativeTemplate {
         if (creative.facts().vastProtocol() != MarkupFacts.UNKNOWN_PROTOCOL) {
             json.append(",\"protocol\":").append(creative.facts().vastProtocol());
         }
-        return new CreativeTemplate(json.toString().getBytes(StandardCharsets.UTF_8), campaign.seat());
+        return new CreativeTemplate(json.toString().getBytes(StandardCharsets.UTF_8), hasMacros ? MacroText.parse(content.toString(), campaign.id()) : null, campaign.seat());
     }
 
-    public int getByteCount() {
-        return members.length;
+    /** Returns an upper bound if the creative has macros. */
+public int getByteCount() {
+return byteCount;
     }
 
     /** Returns the campaign's seat, or an empty string. */

@@ -132,7 +132,16 @@ final class CampaignFieldOptions {
             description = "The comma-separated AdCOM API numbers that the creative requires.")
     private @Nullable String apiFrameworks;
 
-    /** Returns a copy of {@code campaign} with the options applied. */
+    @Option(names = "--win-notice-url", paramLabel = "URL", description = "The creative's nurl, which the exchange calls when the bid wins.")
+private @Nullable String winNoticeUrl;
+
+@Option(names = "--billing-notice-url", paramLabel = "URL", description = "The creative's burl, which the exchange calls when the impression is billable.")
+private @Nullable String billingNoticeUrl;
+
+@Option(names = "--loss-notice-url", paramLabel = "URL", description = "The creative's lurl, which the exchange calls when the bid loses.")
+private @Nullable String lossNoticeUrl;
+
+/** Returns a copy of {@code campaign} with the options applied. */
     ObjectNode applyOptions(ObjectNode campaign) throws IOException {
         ObjectNode patch = readFile();
         setField(patch, "name", "--name", name, text -> text);
@@ -191,7 +200,10 @@ final class CampaignFieldOptions {
         setField(patch, "categories", "--categories", categories, CampaignFieldOptions::splitList);
         setField(patch, "category_taxonomy", "--category-taxonomy", categoryTaxonomy, CampaignFieldOptions::parseCode);
         setField(patch, "attributes", "--attributes", attributes, CampaignFieldOptions::parseCodes);
-        setField(patch, "language", "--language", language, text -> text);
+        setField(patch, "win_notice_url", "--win-notice-url", winNoticeUrl, text -> text);
+setField(patch, "billing_notice_url", "--billing-notice-url", billingNoticeUrl, text -> text);
+setField(patch, "loss_notice_url", "--loss-notice-url", lossNoticeUrl, text -> text);
+setField(patch, "language", "--language", language, text -> text);
         setField(patch, "app_bundle", "--app-bundle", appBundle, text -> text);
         setField(patch, "mime_types", "--mime-types", mimeTypes, CampaignFieldOptions::splitList);
         setField(patch, "api_frameworks", "--api-frameworks", apiFrameworks, CampaignFieldOptions::parseCodes);

@@ -36,7 +36,10 @@ enum CsvColumn {
     APP_BUNDLE(Parent.CREATIVE, "app_bundle", Type.TEXT),
     MIME_TYPES(Parent.CREATIVE, "mime_types", Type.TEXT_LIST),
     API_FRAMEWORKS(Parent.CREATIVE, "api_frameworks", Type.INTEGER_LIST),
-    MARKUP(Parent.CREATIVE, "markup", Type.TEXT),
+    WIN_NOTICE_URL(Parent.CREATIVE, "win_notice_url", Type.TEXT),
+BILLING_NOTICE_URL(Parent.CREATIVE, "billing_notice_url", Type.TEXT),
+LOSS_NOTICE_URL(Parent.CREATIVE, "loss_notice_url", Type.TEXT),
+MARKUP(Parent.CREATIVE, "markup", Type.TEXT),
     VERSION(Parent.CAMPAIGN, ExportVersion.FIELD_NAME, Type.TEXT);
 
     /** The JSON object that has the field. */
