@@ -51,6 +51,7 @@ paths:
         - $ref: "#/components/parameters/Status"
         - $ref: "#/components/parameters/State"
         - $ref: "#/components/parameters/Search"
+        - {name: excluded_list_id, in: query, schema: {type: string}, description: Only the campaigns that exclude this list}
         - name: sort
           in: query
           schema: {type: string, pattern: "^-?(created|name|spent|spend_rate|budget|budget_used|end_time)$", default: created}
@@ -218,6 +219,7 @@ paths:
         - $ref: "#/components/parameters/Status"
         - $ref: "#/components/parameters/State"
         - $ref: "#/components/parameters/Search"
+        - {name: excluded_list_id, in: query, schema: {type: string}, description: Only the campaigns that exclude this list}
       responses:
         "200":
           description: One line per campaign, or one CSV row per creative
@@ -226,6 +228,68 @@ paths:
               schema: {$ref: "#/components/schemas/Campaign"}
             text/csv:
               schema: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lists:
+    get:
+      operationId: listLists
+      tags: [campaigns]
+      summary: List the shared exclusion lists, without their values
+      responses:
+        "200":
+          description: Every list, in order of first creation
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [lists]
+                properties: {lists: {type: array, items: {$ref: "#/components/schemas/ListSummary"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/lists/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}]
+    get:
+      operationId: getList
+      tags: [campaigns]
+      summary: Get a list, with its version as ETag
+      responses:
+        "200":
+          description: The list
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/List"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putList
+      tags: [campaigns]
+      summary: Create or replace a list. It binds before the response. Removing a value needs If-Match.
+      security: [{adminToken: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/List"}
+      responses:
+        "200":
+          description: The stored list, with its version as ETag
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ListSummary"}
+        "201":
+          description: The created list, with its version as ETag
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/ListSummary"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteList
+      tags: [campaigns]
+      summary: Delete a list. Gets 409 while a campaign uses it.
+      security: [{adminToken: []}]
+      responses:
+        "200":
+          description: The list is deleted
+          content:
+            application/json:
+              schema: {type: object, required: [deleted], properties: {deleted: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/audit:
     get:
@@ -941,7 +1005,27 @@ components:
               items: {type: [integer, string], minimum: 1}
               description: OpenRTB device types. A request may also use names, such as phone.
             segments: {$ref: "#/components/schemas/Values"}
+            excluded_domains: {$ref: "#/components/schemas/Values", description: A domain covers its subdomains}
+            excluded_countries: {$ref: "#/components/schemas/Values"}
+            excluded_segments: {$ref: "#/components/schemas/Values"}
+            excluded_list_ids: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Id"}}
         creatives: {type: array, minItems: 1, maxItems: 64, items: {$ref: "#/components/schemas/Creative"}}
+    ListType: {enum: [domains, countries, segments]}
+    List:
+      type: object
+      required: [type, values]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        type: {$ref: "#/components/schemas/ListType"}
+        values: {type: array, maxItems: 100000, items: {type: string, minLength: 1, maxLength: 256}}
+    ListSummary:
+      type: object
+      required: [id, type, value_count]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        type: {$ref: "#/components/schemas/ListType"}
+        value_count: {type: integer}
+        campaign_count: {type: integer, description: The campaigns that exclude it. Only in the list of lists.}
     CampaignSummary:
       type: object
       description: The fields of Campaign except targeting and creatives
@@ -1005,8 +1089,9 @@ components:
         changes: {$ref: "#/components/schemas/Changes"}
     AuditEntry:
       type: object
-      required: [version, time, token_name, campaign_id, action, changes]
+      required: [version, time, token_name, action, changes]
       properties:
+        list_id: {type: string, description: Replaces campaign_id in the entry of a shared list}
         version: {type: integer}
         time: {$ref: "#/components/schemas/Time"}
         token_name: {type: string}

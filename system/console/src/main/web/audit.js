@@ -2,7 +2,7 @@
 
 import { useState } from "preact/hooks";
 import { fetchJson, formatQuery } from "./api.js";
-import { Card, getCampaignLink, html, PageHeader, Pager, Placeholder } from "./components.js";
+import { Card, getCampaignLink, getListLink, html, PageHeader, Pager, Placeholder } from "./components.js";
 import { describeValue, isEmpty } from "./fields.js";
 import { formatQuantity, formatTime } from "./format.js";
 import { useResource } from "./hooks.js";
@@ -28,7 +28,7 @@ export function ChangeList({ difference: { action, changes } }) {
         (change) => html`
           <li>
             <span class="note">${describeValue(change.field, null).label}</span>
-            ${!isCreation && html`<del><${ValueText} path=${change.field} value=${change.old} /></del><span>→</span>`}
+            ${!isCreation && !change.field.endsWith("_values") && html`<del><${ValueText} path=${change.field} value=${change.old} /></del><span>→</span>`}
             <${ValueText} path=${change.field} value=${change.new} />
           </li>`,
       )}
@@ -60,7 +60,7 @@ export function AuditCard({ title, campaignId, version = "", pageSize }) {
               <tr key=${entry.version}>
                 <td class="text-nowrap">${formatTime(entry.time)}</td>
                 <td class="text-nowrap">${entry.token_name}</td>
-                ${!campaignId && html`<td class="campaign-cell"><a href=${getCampaignLink(entry.campaign_id)}>${entry.campaign_id}</a></td>`}
+                ${!campaignId && html`<td class="campaign-cell">${entry.list_id ? html`<a href=${getListLink(entry.list_id)}>List ${entry.list_id}</a>` : html`<a href=${getCampaignLink(entry.campaign_id)}>${entry.campaign_id}</a>`}</td>`}
                 <td class="w-100"><${ChangeList} difference=${entry} /></td>
               </tr>`,
           )}
@@ -73,6 +73,6 @@ export function AuditCard({ title, campaignId, version = "", pageSize }) {
 
 export function AuditLogPage() {
   return html`
-    <${PageHeader} title="Audit log" subtitle="Every change of a campaign, newest first." />
+    <${PageHeader} title="Audit log" subtitle="Every change of a campaign or a shared list, newest first." />
     <${AuditCard} title="Changes" pageSize=${50} />`;
 }

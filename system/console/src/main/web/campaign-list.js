@@ -115,6 +115,7 @@ export function CampaignListPage({ query, isAdmin }) {
     search: query.get("search") ?? "",
     advertiser_id: query.get("advertiser_id") ?? "",
     state: query.get("state") ?? "",
+excluded_list_id: query.get("excluded_list_id") ?? "",
   };
   const sort = query.get("sort") ?? DEFAULT_SORT;
   const pageTokens = query.get("pages")?.split(".") ?? [];
@@ -138,7 +139,8 @@ export function CampaignListPage({ query, isAdmin }) {
   const exportCsv = () =>
     download.run(() => downloadFile(`campaigns:export${formatQuery({ ...filter, format: "csv" })}`, "campaigns.csv"));
   return html`
-    <${PageHeader} title="Campaigns">
+    <${PageHeader} title="Campaigns"
+      subtitle=${filter.excluded_list_id && html`Only those that exclude the list ${filter.excluded_list_id}. <a href="#/campaigns">Show all</a>`}>
       <button type="button" class="btn btn-default" aria-busy=${download.isRunning} onClick=${exportCsv}>Export CSV</button>
       ${isAdmin && html`<a class="btn btn-primary" href="#/new">New campaign</a>`}
     <//>

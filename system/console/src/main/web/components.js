@@ -24,6 +24,11 @@ export function getCampaignLink(id) {
   return `#/campaigns/${encodeURIComponent(id)}`;
 }
 
+/** @param {string} id @returns {string} */
+export function getListLink(id) {
+return `#/lists/${encodeURIComponent(id)}`;
+}
+
 /** @param {{label: string, tone: string}} props */
 export function Badge({ label, tone }) {
   return html`<span class="status-badge tone-${tone}">${label}</span>`;

@@ -165,8 +165,18 @@ export const CAMPAIGN_SECTIONS = [
       { path: "targeting.domains", label: "Domains and apps", type: LONG_LIST },
       { path: "targeting.segments", label: "Segments", type: LONG_LIST },
       { path: "targeting.deal_ids", label: "Deals", type: LONG_LIST },
-    ],
-  },
+],
+},
+{
+title: "Exclusions",
+note: "A request that does not state the value is excluded too.",
+fields: [
+{ path: "targeting.excluded_list_ids", label: "Excluded lists", type: LIST, columnCount: 6, help: "The ids of shared lists." },
+{ path: "targeting.excluded_countries", label: "Excluded countries", type: LIST, columnCount: 6 },
+{ path: "targeting.excluded_domains", label: "Excluded domains", type: LONG_LIST, columnCount: 6, help: "A domain covers its subdomains." },
+{ path: "targeting.excluded_segments", label: "Excluded segments", type: LONG_LIST, columnCount: 6 },
+],
+},
 ];
 
 /** @type {Field[]} */
@@ -208,6 +218,14 @@ export const ADVANCED_CREATIVE_FIELDS = [
   { path: "category_taxonomy", label: "Category taxonomy", type: INTEGER, help: "Default: 1, IAB 1.0." },
 ];
 
+/** The fields of a shared list's audit entries. @type {Field[]} */
+const LIST_CHANGE_FIELDS = [
+{ path: "type", label: "Type", type: TEXT },
+{ path: "value_count", label: "Values", type: INTEGER },
+{ path: "added_values", label: "Added", type: LIST },
+{ path: "removed_values", label: "Removed", type: LIST },
+];
+
 export const CAMPAIGN_FIELDS = CAMPAIGN_SECTIONS.flatMap(({ fields }) => fields);
 export const ALL_CREATIVE_FIELDS = [...CREATIVE_FIELDS, ...ADVANCED_CREATIVE_FIELDS];
 
@@ -241,7 +259,7 @@ export function isEmpty(value) {
  */
 export function describeValue(path, value) {
   const [, index, memberPath] = /^creatives\[(\d+)]\.?(.*)$/.exec(path) ?? [];
-  const field = (index ? ALL_CREATIVE_FIELDS : CAMPAIGN_FIELDS).find((field) => field.path === (memberPath ?? path));
+  const field = (index ? ALL_CREATIVE_FIELDS : [...CAMPAIGN_FIELDS, ...LIST_CHANGE_FIELDS]).find((field) => field.path === (memberPath ?? path));
   const name = field?.label ?? memberPath ?? path;
   const formatValue = field?.type.toDisplay ?? field?.type.toInput ?? formatJson;
   return {

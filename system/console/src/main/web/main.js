@@ -11,11 +11,13 @@ import { ClusterPage } from "./cluster-page.js";
 import { html, PageHeader } from "./components.js";
 import { useAction } from "./hooks.js";
 import { ImportPage } from "./import-page.js";
+import { ListEditPage, ListsPage } from "./lists-page.js";
 import { ManualPage } from "./manual-page.js";
 
 const SECTIONS = [
   { name: "campaigns", label: "Campaigns" },
-  { name: "import", label: "Import", needsAdmin: true },
+  { name: "lists", label: "Exclusion lists" },
+{ name: "import", label: "Import", needsAdmin: true },
   { name: "audit", label: "Audit log" },
   { name: "cluster", label: "Cluster" },
   { name: "manual", label: "Runbook" },
@@ -46,7 +48,13 @@ function selectPage({ segments: [section, id, action], query }, isAdmin) {
   if (isAdmin && section === "import") {
     return h(ImportPage, {});
   }
-  if (section === "audit") {
+  if (section === "lists" && !id) {
+return h(ListsPage, { isAdmin });
+}
+if (section === "lists" || (isAdmin && section === "new-list")) {
+return h(ListEditPage, { id, isAdmin });
+}
+if (section === "audit") {
     return h(AuditLogPage, {});
   }
   if (section === "cluster") {
@@ -69,7 +77,7 @@ function Shell({ token }) {
   const pageKey = route.segments.join("/");
   useEffect(() => scrollTo({ top: 0, behavior: "instant" }), [pageKey]);
   const isAdmin = token.scope === "admin";
-  const currentSection = route.segments[0] === "new" ? "campaigns" : route.segments[0];
+  const currentSection = { new: "campaigns", "new-list": "lists" }[route.segments[0] ?? ""] ?? route.segments[0];
   return html`
     <div class="shell">
       <aside class="sidebar">

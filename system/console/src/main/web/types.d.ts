@@ -47,7 +47,7 @@ type Explanation = {
 type Change = { field: string; old: Json; new: Json };
 type Difference = { campaign_id: string; action: "create" | "update"; changes: Change[] };
 type AuditPage = {
-  entries: (Difference & { version: number; time: string; token_name: string })[];
+  entries: (Difference & { version: number; time: string; token_name: string; list_id?: string })[];
   next_page_token?: string;
 };
 type ImportResult = Record<"created" | "updated" | "unchanged", number> & {
@@ -57,6 +57,8 @@ type ImportResult = Record<"created" | "updated" | "unchanged", number> & {
   paused_campaign_ids: string[];
   differences?: Difference[];
 };
+type ListSummary = { id: string; type: string; value_count: number; campaign_count: number };
+type ExclusionList = { id: string; type: string; values: string[] };
 type FieldError = { line?: number; field: string; message: string };
 type Lease = { id: number; gateway: string; state: string; held_micros: Micros; as_of: string; bidders: string[] };
 type Cluster = {

@@ -212,6 +212,25 @@ describe("console", () => {
       await waitForText(page, "The token is unknown or revoked.");
     });
 
+    it("creates a shared list, merges a conflicting edit, and cannot delete it while it is used", async (test) => {
+      const page = await fixture.openPage(test, "new-list");
+      await page.getByLabel("List id").fill("unsafe");
+      await page.getByLabel("Values").fill("a.example\nb.example");
+      await clickButton(page, "Save list");
+      await page.getByRole("link", { name: "unsafe" }).click();
+      await page.getByLabel("Values").fill("b.example\nmine.example");
+      await fixture.callApi("PUT", "lists/unsafe", { type: "domains", values: ["a.example", "b.example", "theirs.example"] });
+      await fixture.putCampaign(createCampaign("careful", { targeting: { domains: ["careful.example"], excluded_list_ids: ["unsafe"] } }));
+      await clickButton(page, "Save list");
+      await waitForText(page, "The saved version added theirs.example");
+      await clickButton(page, "Merge and save");
+      await page.getByRole("row", { name: "unsafe domains 3 1 campaign" }).getByRole("link").first().click();
+      assert.equal(await page.getByLabel("Values").inputValue(), "b.example\ntheirs.example\nmine.example");
+      page.on("dialog", (dialog) => dialog.accept());
+      await clickButton(page, "Delete");
+      await waitForText(page, "remove it there first");
+    });
+
     it("serves no other resource of the jar", async () => {
       for (const path of ["..%2Fsimplelogger.properties", "lib/..%2Findex.html", "types.d.ts", "missing.js"]) {
         assert.equal((await fetch(fixture.consoleUrl + path)).status, 404, path);

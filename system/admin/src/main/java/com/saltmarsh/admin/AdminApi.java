@@ -19,6 +19,7 @@ public final class AdminApi {
     private final ReportAgeMonitor reportAges;
     private final CampaignEndpoints campaigns;
     private final CampaignList campaignList;
+    private final ListEndpoints lists;
     private final ImportEndpoints imports;
     private final AuditEndpoints audit;
     private final SpendEndpoints spend;
@@ -38,6 +39,7 @@ public final class AdminApi {
         campaigns = new CampaignEndpoints(ledgerClient, campaignWriter);
         campaignList = new CampaignList(ledgerClient, campaignWriter, delivery, reportAges, clock);
         imports = new ImportEndpoints(ledgerClient, campaignWriter, campaignList);
+        lists = new ListEndpoints(ledgerClient, campaignWriter, campaignList);
         audit = new AuditEndpoints(ledgerClient);
         spend = new SpendEndpoints(wallet, clock, recorder, reportAges);
         explain = new ExplainEndpoint(wallet, clock, reportAges);
@@ -62,9 +64,10 @@ public final class AdminApi {
     }
 
     public void addRoutes(Router router) {
+        lists.addRoutes(router);
         router.addRoute(
                         "GET",
-                        "/v1/campaigns{?campaign_id,advertiser_id,status,state,search,sort,view,totals,page_size,page_token}",
+                        "/v1/campaigns{?campaign_id,advertiser_id,status,state,excluded_list_id,search,sort,view,totals,page_size,page_token}",
                         READ_ONLY,
                         campaignList::listCampaigns)
                 .addRoute("GET", "/v1/campaigns/{id}", READ_ONLY, campaigns::getCampaign)
@@ -84,7 +87,7 @@ public final class AdminApi {
                         imports::importCampaigns)
                 .addRoute(
                         "GET",
-                        "/v1/campaigns:export{?format,advertiser_id,status,state,search}",
+                        "/v1/campaigns:export{?format,advertiser_id,status,state,excluded_list_id,search}",
                         READ_ONLY,
                         imports::exportCampaigns)
                 .addRoute("GET", "/v1/audit{?campaign_id,page_size,page_token}", READ_ONLY, audit::listEntries)

@@ -8,11 +8,14 @@ import com.saltmarsh.auction.MatchCursor;
 import com.saltmarsh.auction.Rule;
 import com.saltmarsh.auction.WorkLimitException;
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.ExclusionSet;
+import com.saltmarsh.campaign.ListCodec;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.RefusedPrice;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -52,6 +55,7 @@ final class AuctionReplay {
     private final CampaignTable campaigns;
     private final long nowMillis;
     private final CampaignExplainer explainer;
+    private final Map<String, ExclusionSet> listsById = new HashMap<>();
     private final Map<Rule, Integer> exclusionCounts = new EnumMap<>(Rule.class);
     private final Map<Integer, Campaign> decodedWinners = new HashMap<>();
     private @Nullable CampaignIndex catalogIndex;
@@ -66,7 +70,12 @@ final class AuctionReplay {
     private AuctionReplay(CampaignTable campaigns, Campaign campaign, long nowMillis) {
         this.campaigns = campaigns;
         this.nowMillis = nowMillis;
-        explainer = new CampaignExplainer(campaign);
+        for (int index : campaigns.getCatalog().getListIndexes()) {
+            CampaignDefinition definition = campaigns.getDefinition(index);
+            listsById.compute(
+                    ListCodec.toListId(definition.id()), (_, _) -> ListCodec.decodeSet(definition.matchingBytes()));
+        }
+        explainer = new CampaignExplainer(campaign, listsById);
     }
 
     static Result replayRequests(List<byte[]> bodies, CampaignTable campaigns, Campaign campaign, long nowMillis) {
@@ -139,7 +148,11 @@ final class AuctionReplay {
         if (catalogIndex == null) {
             catalogIndex = new CampaignIndex(0);
             Accounts accounts = campaigns.getAccounts();
+            listsById.forEach(catalogIndex::putList);
             for (int index = 0; index < campaigns.size(); index++) {
+                if (campaigns.getDefinition(index).isList()) {
+                    continue;
+                }
                 catalogIndex.put(index, campaigns.getCampaign(index));
                 long unspentMicros = accounts.getUnleasedMicros(index) + accounts.get(index, Accounts.Field.LEASED);
                 catalogIndex.setRefusedPrice(

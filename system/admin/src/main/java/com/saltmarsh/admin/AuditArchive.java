@@ -11,8 +11,25 @@ public final class AuditArchive {
     /** An audit entry with only the fields that changed. */
     public record Row(long previousVersion, int campaignIndex, String tokenName, long timeMillis, String changesJson) {
         static Row of(AuditEntry entry) {
+            return new Row(
+                    entry.previousVersion(),
+                    entry.campaignIndex(),
+                    entry.tokenName(),
+                    entry.timeMillis(),
+                    formatChanges(entry));
+        }
+
+        private static String formatChanges(AuditEntry entry) {
+            if (!entry.definitions().isEmpty() && entry.definitions().getLast().isList()) {
+                return ListChanges.describeChanges(
+                                entry.previousVersion() == 0
+                                        ? null
+                                        : entry.definitions().getFirst().toList(),
+                                entry.definitions().getLast().toList())
+                        .toString();
+            }
             // A budget edit needs no decoded campaign.
-            String changesJson = entry.definitions().isEmpty()
+            return entry.definitions().isEmpty()
                     ? "[{\"field\":\"budget_micros\",\"old\":" + entry.previousBudgetMicros() + ",\"new\":"
                             + entry.budgetMicros() + "}]"
                     : CampaignPatch.listChanges(
@@ -21,8 +38,6 @@ public final class AuditArchive {
                                             : entry.definitions().getFirst().toCampaign(entry.previousBudgetMicros()),
                                     entry.definitions().getLast().toCampaign(entry.budgetMicros()))
                             .toString();
-            return new Row(
-                    entry.previousVersion(), entry.campaignIndex(), entry.tokenName(), entry.timeMillis(), changesJson);
         }
     }
 

@@ -3,6 +3,7 @@ package com.saltmarsh.admin;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import com.saltmarsh.campaign.ListCodec;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
@@ -38,13 +39,13 @@ final class AuditEndpoints {
             if (campaignId != null && entry.campaignIndex() != campaignIndex) {
                 throw new HttpProblem(400, "page_token=%d is not from campaign_id=%s".formatted(version, campaignId));
             }
+            String entryId = campaigns.getDefinition(entry.campaignIndex()).id();
+            boolean isList = ListCodec.isListEntryId(entryId);
             page.addEntry(body.objectNode()
                     .put("version", version)
                     .put("time", Instant.ofEpochMilli(entry.timeMillis()).toString())
                     .put("token_name", entry.tokenName())
-                    .put(
-                            "campaign_id",
-                            campaigns.getDefinition(entry.campaignIndex()).id())
+                    .put(isList ? "list_id" : "campaign_id", isList ? ListCodec.toListId(entryId) : entryId)
                     .put("action", entry.previousVersion() == 0 ? "create" : "update")
                     .putRawValue("changes", new RawValue(entry.changesJson())));
             version = campaignId == null ? version - 1 : entry.previousVersion();

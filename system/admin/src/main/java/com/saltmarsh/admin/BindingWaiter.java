@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.campaign.ListCodec;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.AdminCommand;
@@ -29,7 +30,7 @@ final class BindingWaiter {
     private static final int READ_BATCH_SIZE = 1000;
 
     /** A committed change, and what was last read about it. */
-    private record Progress(CampaignState state, Outcome budgetOutcome, boolean isStopPending) {
+    private record Progress(CampaignState state, Outcome budgetOutcome, boolean isStopPending, boolean hasExclusions) {
         boolean isPending() {
             return budgetOutcome == Outcome.PENDING || isStopPending;
         }
@@ -74,7 +75,8 @@ final class BindingWaiter {
                 .mapToObj(index -> new Progress(
                         result.states().get(index),
                         changes.get(index).setsBudget() ? Outcome.PENDING : Outcome.BOUND,
-                        true))
+                        true,
+                        result.states().get(index).definition().hasExclusions()))
                 .filter(update -> !createdIndexes.contains(update.state().campaignIndex()))
                 .toList();
     }
@@ -115,7 +117,17 @@ final class BindingWaiter {
                 outcome == Outcome.UNDONE ? 0 : state.definition().activeUntilMillis());
         // A pause is the earliest end time, so this also covers every edit that shortens a campaign.
         boolean mayCellBidLonger = campaigns.getEarlierEndMillis(index) > Math.max(endMillis, passedMillis - 1);
-        return new Progress(state, outcome, mayCellBidLonger && !ledger.isDefinitionBound(index));
+        boolean isStopPending = state.definition().isList()
+                ? !isConfirmedByAllCells(ledger, index)
+                : (mayCellBidLonger || update.hasExclusions()) && !ledger.isDefinitionBound(index);
+        return new Progress(state, outcome, isStopPending, update.hasExclusions());
+    }
+
+    /** A list concerns every cell, whichever campaigns' money it holds. */
+    private static boolean isConfirmedByAllCells(LedgerView ledger, int index) {
+        long revision = ledger.getCampaigns().getCatalog().getEntry(index).revision();
+        return ledger.getLeaseTable().getLeases().stream()
+                .allMatch(lease -> lease.getProgress().catalogVersion() >= revision);
     }
 
     private static void requireBinding(List<Progress> updates, int changeCount) {
@@ -148,7 +160,11 @@ final class BindingWaiter {
         throw new HttpProblem(
                 pendingIds.isEmpty() && unknownIds.isEmpty() ? 409 : 503,
                 String.join("; ", details),
-                Map.of("campaign_ids", failedIds));
+                Map.of(
+                        "campaign_ids",
+                        failedIds.stream()
+                                .filter(id -> !ListCodec.isListEntryId(id))
+                                .toList()));
     }
 
     private static List<String> listIds(List<Progress> updates, Predicate<Progress> filter) {
@@ -161,7 +177,9 @@ final class BindingWaiter {
     private static void addDetail(List<String> details, List<String> campaignIds, String detail) {
         if (!campaignIds.isEmpty()) {
             String others = campaignIds.size() == 1 ? "" : " and %d more".formatted(campaignIds.size() - 1);
-            details.add("campaign %s%s: %s".formatted(campaignIds.getFirst(), others, detail));
+            String id = campaignIds.getFirst();
+            String subject = ListCodec.isListEntryId(id) ? "list " + ListCodec.toListId(id) : "campaign " + id;
+            details.add("%s%s: %s".formatted(subject, others, detail));
         }
     }
 }

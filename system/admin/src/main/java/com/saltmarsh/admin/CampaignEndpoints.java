@@ -7,6 +7,7 @@ import com.saltmarsh.admin.format.SubmittedCampaign;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.InvalidCampaignException;
+import com.saltmarsh.campaign.ListCodec;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
@@ -14,7 +15,6 @@ import com.saltmarsh.protocol.ledger.CampaignState;
 import com.saltmarsh.protocol.ledger.CommandResult.CampaignsPut;
 import com.saltmarsh.protocol.ledger.WriteVersion;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,7 @@ final class CampaignEndpoints {
 
     void getCampaign(HttpExchange exchange) {
         writer.recoverCampaigns();
-        String id = exchange.getPathParameter("id");
+        String id = getCampaignId(exchange);
         Target target = readTarget(id);
         if (target.state() == null) {
             throw new HttpProblem(404, "no campaign has id=" + id);
@@ -78,7 +78,7 @@ final class CampaignEndpoints {
     }
 
     private CampaignChange planStatusChange(HttpExchange exchange, Campaign.Status status) {
-        String id = exchange.getPathParameter("id");
+        String id = getCampaignId(exchange);
         boolean acceptsAnyVersion = EntityTags.matchesAnyVersion(exchange)
                 || (status == Campaign.Status.PAUSED && exchange.getHeader("If-Match") == null);
         if (acceptsAnyVersion && exchange.getHeader("If-None-Match") == null) {
@@ -105,6 +105,14 @@ final class CampaignEndpoints {
         sendCampaign(exchange, isCreated ? 201 : 200, state, new WriteVersion(state.version(), touchNumber));
     }
 
+    private static String getCampaignId(HttpExchange exchange) {
+        String id = exchange.getPathParameter("id");
+        if (ListCodec.isListEntryId(id)) {
+            throw new HttpProblem(404, "no campaign has id=" + id);
+        }
+        return id;
+    }
+
     private @Nullable Campaign findCampaign(String id) {
         CampaignState state = readTarget(id).state();
         return state == null ? null : state.decodeCampaign();
@@ -116,7 +124,7 @@ final class CampaignEndpoints {
 
     /** Evaluates the conditional headers that the request has. */
     private static void checkHeaders(HttpExchange exchange, Target target) {
-        String id = exchange.getPathParameter("id");
+        String id = getCampaignId(exchange);
         String ifMatch = exchange.getHeader("If-Match");
         if (ifMatch != null) {
             if (target.state() == null) {
@@ -144,8 +152,11 @@ final class CampaignEndpoints {
     }
 
     private SubmittedCampaign parseCampaign(HttpExchange exchange) {
-        var submissions =
-                new SubmissionParser(this::findCampaign, Exchanges.getBoolean(exchange, "confirm_high_price"));
+        var submissions = new SubmissionParser(
+                this::findCampaign,
+                id -> ledgerClient.readLedger(ledger -> ListEndpoints.hasList(ledger.getCampaigns(), id)),
+                _ -> false,
+                Exchanges.getBoolean(exchange, "confirm_high_price"));
         try {
             SubmittedCampaign campaign = submissions.parseCampaign(exchange.getBody());
             String bodyId = campaign.definition().id();
@@ -155,10 +166,7 @@ final class CampaignEndpoints {
             }
             return campaign;
         } catch (InvalidCampaignException exception) {
-            List<Map<String, String>> errors = exception.errors().stream()
-                    .map(error -> Map.of("field", error.path(), "message", error.message()))
-                    .toList();
-            throw new HttpProblem(400, String.valueOf(exception.getMessage()), Map.of("errors", errors));
+            throw Exchanges.createProblem(exception);
         }
     }
 

@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param searchTerms in lower case
  */
 record CampaignFilter(
-        @Nullable String advertiserId, String status, List<String> searchTerms, DeliveryView.@Nullable State state) {
+        @Nullable String advertiserId,
+        @Nullable String excludedListId,
+        String status,
+        List<String> searchTerms,
+        DeliveryView.@Nullable State state) {
     private static final int MAX_SEARCH_TERM_COUNT = 16;
 
     static CampaignFilter parse(HttpExchange exchange) {
@@ -38,6 +42,7 @@ record CampaignFilter(
                         .toArray(String[]::new));
         return new CampaignFilter(
                 exchange.getQueryParameter("advertiser_id"),
+                exchange.getQueryParameter("excluded_list_id"),
                 Exchanges.getChoice(exchange, "status", "", "active", "paused"),
                 terms,
                 state.isEmpty() ? null : DeliveryView.State.valueOf(state.toUpperCase(Locale.ROOT)));
@@ -50,7 +55,9 @@ record CampaignFilter(
                 return false;
             }
         }
-        return (advertiserId == null || advertiserId.equals(campaign.advertiserId()))
+        return !campaign.isList()
+                && (excludedListId == null || campaign.excludedListIds().contains(excludedListId))
+                && (advertiserId == null || advertiserId.equals(campaign.advertiserId()))
                 && (status.isEmpty() || status.equals("paused") == campaign.isPaused());
     }
 

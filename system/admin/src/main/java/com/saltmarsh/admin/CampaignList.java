@@ -12,6 +12,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,19 @@ final class CampaignList {
     /** Returns a test of the campaign indexes of {@code campaigns}, which must be a private copy. */
     IntPredicate createPredicate(CampaignFilter filter, CampaignTable campaigns) {
         return new Query(filter, campaigns, 0, campaigns.size())::matchesCampaign;
+    }
+
+    /** Returns, by list id, how many campaigns exclude it. {@code campaigns} must be a private copy. */
+    Object2IntMap<String> countListUsers(CampaignTable campaigns) {
+        var counts = new Object2IntOpenHashMap<String>();
+        for (int index = 0; index < campaigns.size(); index++) {
+            List<String> listIds =
+                    summaries.getSummary(campaigns.getCatalog().getEntry(index)).excludedListIds();
+            for (int position = 0; position < listIds.size(); position++) {
+                counts.addTo(listIds.get(position), listIds.indexOf(listIds.get(position)) == position ? 1 : 0);
+            }
+        }
+        return counts;
     }
 
     void listCampaigns(HttpExchange exchange) {

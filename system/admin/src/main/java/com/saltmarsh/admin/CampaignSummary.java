@@ -4,6 +4,7 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The fields of a campaign's definition by which the list filters and sorts.
  *
  * @param searchText the name, if any, the id and the advertiser's id, in lower case
+ * @param isList whether the entry is a shared list, which no filter matches
  * @param startMillis {@link Long#MIN_VALUE} without a start time
  * @param endMillis {@link Long#MAX_VALUE} without an end time
  */
@@ -20,6 +22,8 @@ record CampaignSummary(
         String searchText,
         boolean isPaused,
         boolean hasDeals,
+        boolean isList,
+        List<String> excludedListIds,
         long bidPriceMicros,
         long startMillis,
         long endMillis) {
@@ -34,6 +38,8 @@ record CampaignSummary(
                         .toLowerCase(Locale.ROOT),
                 campaign.status() == Campaign.Status.PAUSED,
                 !campaign.targeting().dealIds().isEmpty(),
+                entry.definition().isList(),
+                campaign.targeting().exclusions().listIds(),
                 campaign.bidPriceMicros(),
                 campaign.startTime() == null
                         ? Long.MIN_VALUE

@@ -16,7 +16,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Commits campaign changes atomically, and returns only once every pause and lower budget among them binds, and a restore would recover them. */
+/** Commits campaign changes atomically, and returns only once every pause, lower budget and exclusion among them binds, and a restore would recover them. */
 final class CampaignWriter {
     static final int STAGE_BYTES = 256 << 10;
     private static final int MAX_STAGES_IN_FLIGHT = 4;

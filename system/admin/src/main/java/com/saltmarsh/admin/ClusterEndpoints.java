@@ -51,7 +51,7 @@ final class ClusterEndpoints {
                 .put("lease_ttl_ms", timeouts.leaseTtl().toMillis())
                 .put("restore_pending", ledger.getPendingRestore().isPending())
                 .put("restore_version", formatRestoreVersion(ledger))
-                .put("campaign_count", ledger.getCampaigns().size())
+                .put("campaign_count", ledger.getCampaigns().getCatalog().getCampaignCount())
                 .put("catalog_version", ledger.getCampaigns().getCatalog().getVersion());
         ArrayNode nodes = body.putArray("nodes");
         ArrayNode leases = body.putArray("leases");

@@ -2,6 +2,7 @@ package com.saltmarsh.admin;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.saltmarsh.campaign.InvalidCampaignException;
 import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.http.HttpProblem;
@@ -10,6 +11,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** The conventions that all admin endpoints share for query parameters and JSON responses. */
@@ -58,6 +60,13 @@ final class Exchanges {
         } catch (IllegalArgumentException exception) {
             throw new HttpProblem(400, String.valueOf(exception.getMessage()));
         }
+    }
+
+    static HttpProblem createProblem(InvalidCampaignException exception) {
+        List<Map<String, String>> errors = exception.errors().stream()
+                .map(error -> Map.of("field", error.path(), "message", error.message()))
+                .toList();
+        return new HttpProblem(400, String.valueOf(exception.getMessage()), Map.of("errors", errors));
     }
 
     static boolean getBoolean(HttpExchange exchange, String name) {

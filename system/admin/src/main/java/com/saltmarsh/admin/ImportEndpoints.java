@@ -178,6 +178,7 @@ final class ImportEndpoints {
         }
         var submissions = new SubmissionParser(
                 id -> findCampaign(campaigns, id),
+                id -> ListEndpoints.hasList(campaigns, id),
                 entry -> preconditions.decide(
                                 entry,
                                 isCsv,

@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.campaign.ListCodec;
 import com.saltmarsh.http.CallerAuthorization;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.ledger.AdminCommand;
@@ -87,7 +88,7 @@ public final class LedgerClient {
 
     int requireLocalCampaignIndex(String campaignId) {
         int index = readLocalLedger(ledger -> ledger.getCampaigns().findIndex(campaignId));
-        if (index < 0) {
+        if (index < 0 || ListCodec.isListEntryId(campaignId)) {
             throw new HttpProblem(404, "no campaign has id=" + campaignId);
         }
         return index;

@@ -115,7 +115,7 @@ final class SpendEndpoints {
         AllowStale allowStale = parseAllowStale(exchange);
         Barrier barrier = awaitBarrier(allowStale);
         var ledger = new Ledger(ledgerClient.readLocalLedger(LedgerView::captureQuerySnapshot));
-        if (ledger.getCampaigns().size() == 0) {
+        if (ledger.getCampaigns().getCatalog().getCampaignCount() == 0) {
             // An empty list has no line to mark as stale.
             barrier.requireQuorum();
         }
@@ -124,6 +124,9 @@ final class SpendEndpoints {
         Map<Long, String> formattedTimes = new HashMap<>();
         try (JsonGenerator output = JSON.createGenerator(exchange.openResponseStream(200, Exchanges.NDJSON))) {
             for (int index = 0; index < ledger.getCampaigns().size(); index++) {
+                if (ledger.getCampaigns().getDefinition(index).isList()) {
+                    continue;
+                }
                 SpendReport report = barrier.readReport(ledger, index);
                 String asOf = formattedTimes.computeIfAbsent(report.asOfMillis(), SpendEndpoints::formatTime);
                 writeReport(

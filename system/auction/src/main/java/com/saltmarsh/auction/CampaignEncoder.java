@@ -3,6 +3,7 @@ package com.saltmarsh.auction;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignPart;
 import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.Exclusions;
 import com.saltmarsh.campaign.Targeting;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -22,6 +23,7 @@ final class CampaignEncoder {
     final InternTable<AdvertiserClass> advertisers = new InternTable<>();
     final InternTable<ContentClass> contents = new InternTable<>();
     final InternTable<MarkupClass> markups = new InternTable<>();
+    final InternTable<ExclusionClass> exclusions = new InternTable<>();
 
     /** The sorted terms of long targeting lists, which campaigns often share and edits keep. */
     final InternTable<long[]> sharedLists = new InternTable<>();
@@ -58,12 +60,16 @@ final class CampaignEncoder {
                 creativeCount,
                 keptParts.contains(CampaignPart.TARGETING) ? Objects.requireNonNull(previous) : null);
         words.addElements(words.size(), creativeKeys.elements(), 0, creativeKeys.size());
+        boolean hasExclusions = keptParts.contains(CampaignPart.TARGETING)
+                ? copyExclusions(Objects.requireNonNull(previous))
+                : encodeExclusions(campaign.targeting().exclusions());
         words.add(roundUpToMillis(campaign.startTime(), Long.MIN_VALUE));
         words.add(roundUpToMillis(campaign.endTime(), Long.MAX_VALUE));
         words.set(IndexedCampaign.SORT_KEY, Postings.encodeSortKey(campaign.bidPriceMicros(), campaignIndex));
         words.set(
                 IndexedCampaign.LIMITS,
-                IndexedCampaign.encodeLimits(campaign.maxBidPriceMicros(), sharedDimensions, creativeCount));
+                IndexedCampaign.encodeLimits(campaign.maxBidPriceMicros(), sharedDimensions, creativeCount)
+                        | (hasExclusions ? IndexedCampaign.HAS_EXCLUSIONS : 0));
         words.set(IndexedCampaign.REVISION, revision);
         return new IndexedCampaign(this).wrap(words.toLongArray());
     }
@@ -71,6 +77,9 @@ final class CampaignEncoder {
     /** Releases the ids of a result of {@link #encode}. */
     void release(IndexedCampaign campaign) {
         addClassReferences(campaign, -1);
+        if (campaign.hasExclusions()) {
+            exclusions.addReferences(campaign.getExclusionId(), -1);
+        }
         for (int dimension = 0; dimension < Terms.DIMENSION_COUNT; dimension++) {
             if (campaign.isShared(dimension)) {
                 sharedLists.addReferences(campaign.getSharedListId(dimension), -1);
@@ -84,6 +93,23 @@ final class CampaignEncoder {
             contents.addReferences(campaign.getContentId(index), increment);
             markups.addReferences(campaign.getMarkupId(index), increment);
         }
+    }
+
+    /** Returns whether there are any, like {@link #encodeExclusions}. */
+    private boolean copyExclusions(IndexedCampaign source) {
+        if (source.hasExclusions()) {
+            exclusions.addReferences(source.getExclusionId(), 1);
+            words.add(source.getExclusionId());
+        }
+        return source.hasExclusions();
+    }
+
+    private boolean encodeExclusions(Exclusions source) {
+        if (!source.isEmpty()) {
+            ExclusionClass exclusionClass = ExclusionClass.of(source);
+            words.add(exclusions.acquire(exclusionClass.computeFingerprint(), exclusionClass));
+        }
+        return !source.isEmpty();
     }
 
     private int copyCreatives(IndexedCampaign source) {

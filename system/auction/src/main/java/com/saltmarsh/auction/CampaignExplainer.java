@@ -1,6 +1,7 @@
 package com.saltmarsh.auction;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.ExclusionSet;
 import com.saltmarsh.openrtb.BidRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,11 +23,18 @@ public final class CampaignExplainer {
 
     private final Terms terms = new Terms(0);
     private final CampaignEncoder encoder = new CampaignEncoder(terms);
-    private final Query query = new Query(terms);
-    private final Evaluator evaluator = new Evaluator(query);
+    private final Query query;
+    private final Evaluator evaluator;
     private final IndexedCampaign campaign;
 
+    /** Creates an explainer that finds no shared list. */
     public CampaignExplainer(Campaign campaign) {
+        this(campaign, Map.of());
+    }
+
+    public CampaignExplainer(Campaign campaign, Map<String, ExclusionSet> listsById) {
+        query = new Query(terms, listsById::get);
+        evaluator = new Evaluator(query);
         this.campaign = encoder.encode(0, campaign);
     }
 

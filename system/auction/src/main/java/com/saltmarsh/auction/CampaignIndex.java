@@ -2,12 +2,15 @@ package com.saltmarsh.auction;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignPart;
+import com.saltmarsh.campaign.ExclusionSet;
 import com.saltmarsh.openrtb.BidRequest;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,9 @@ public final class CampaignIndex {
     private long[] @Nullable [] campaigns = {};
 
     private int campaignCount;
+
+    /** Each change replaces the map, so that no searcher reads one that is being written. */
+    private volatile Map<String, ExclusionSet> listsById = Map.of();
 
     public CampaignIndex(long tieSeed) {
         termFilterIdsByPausedIndex.defaultReturnValue(TermFilters.UNRESTRICTED);
@@ -105,6 +111,20 @@ public final class CampaignIndex {
             slotFilters.addCampaign(indexed);
             countVideos(indexed, 1);
         }
+    }
+
+    /** Inserts or replaces a shared exclusion list, or removes it if {@code list} is null. */
+    public void putList(String listId, @Nullable ExclusionSet list) {
+        Map<String, ExclusionSet> lists = new HashMap<>(listsById);
+        lists.compute(listId, (_, _) -> list);
+        lock.beginWrite();
+        listsById = lists;
+        lock.endWrite();
+    }
+
+    @Nullable
+    ExclusionSet findList(String listId) {
+        return listsById.get(listId);
     }
 
     /** Removes a campaign with all its parts, if the index has it. Its refused price is kept. */

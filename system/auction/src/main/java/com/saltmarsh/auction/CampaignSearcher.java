@@ -16,7 +16,7 @@ public final class CampaignSearcher {
 
     CampaignSearcher(CampaignIndex index, long tieSeed) {
         this.index = index;
-        query = new Query(index.terms);
+        query = new Query(index.terms, index::findList);
         cursor = new MatchCursor(index, query, tieSeed);
     }
 

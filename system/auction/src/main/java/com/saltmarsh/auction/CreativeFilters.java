@@ -86,7 +86,19 @@ final class CreativeFilters {
                 fingerprint = Terms.combineHash(fingerprint, classId);
             }
         }
+        if (kind == CONTENT && campaign.hasExclusions()) {
+            // No class id is negative.
+            return acquireFilter(
+                    Terms.combineHash(fingerprint, ~campaign.getExclusionId()),
+                    () -> listClassesWithExclusions(campaign.getExclusions(), encoder));
+        }
         return acquireFilter(fingerprint, () -> listClasses(kind, encoder));
+    }
+
+    private List<CreativeClass> listClassesWithExclusions(ExclusionClass exclusions, CampaignEncoder encoder) {
+        return classIds.intStream()
+                .<CreativeClass>mapToObj(id -> new ExclusionClass.WithContent(exclusions, encoder.contents.get(id)))
+                .toList();
     }
 
     private List<CreativeClass> listClasses(int kind, CampaignEncoder encoder) {

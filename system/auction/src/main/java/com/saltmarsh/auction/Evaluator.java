@@ -57,6 +57,9 @@ final class Evaluator {
     private @Nullable Rule evaluateCampaign(IndexedCampaign campaign, int matchedDealIndex) {
         query.work.countSteps(2 * WorkCounter.OBJECT_STEPS);
         Rule violation = matchedDealIndex == UNKNOWN_DEAL ? findTargetingViolation(campaign) : null;
+        if (violation == null && campaign.hasExclusions()) {
+            violation = campaign.getExclusions().findViolation(query);
+        }
         if (violation != null) {
             return violation;
         }

@@ -12,6 +12,7 @@ import java.util.Arrays;
  *       with the end of its keys;
  *   <li>for each dimension: its sorted terms, or the id of a shared list;
  *   <li>for each creative its keys: the term of its id, followed by a video's pod keys;
+ *   <li>the id of its exclusion class, if it has one;
  *   <li>the start time and the end time.
  * </ol>
  */
@@ -36,6 +37,9 @@ final class IndexedCampaign {
     static final int CREATIVES = 6;
     static final int CREATIVE_LENGTH = 3;
     static final int OFFSET_BITS = Long.SIZE / Terms.DIMENSION_COUNT;
+
+    /** A flag in {@link #LIMITS}. */
+    static final long HAS_EXCLUSIONS = 1L << 18;
 
     private static final int CREATIVE_COUNT_BITS = 12;
     private static final int MAX_PRICE_SHIFT = 24;
@@ -91,6 +95,18 @@ final class IndexedCampaign {
 
     long getEndMillis() {
         return words[words.length - 1];
+    }
+
+    boolean hasExclusions() {
+        return (words[LIMITS] & HAS_EXCLUSIONS) != 0;
+    }
+
+    int getExclusionId() {
+        return (int) words[words.length - 3];
+    }
+
+    ExclusionClass getExclusions() {
+        return encoder.exclusions.get(getExclusionId());
     }
 
     boolean hasSchedule() {

@@ -3,6 +3,7 @@ package com.saltmarsh.auction;
 import com.saltmarsh.auction.Terms.Normalization;
 import com.saltmarsh.campaign.CampaignValidator;
 import com.saltmarsh.campaign.CreativeMetadata;
+import com.saltmarsh.campaign.ExclusionSet;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.Impression;
 import com.saltmarsh.openrtb.Impression.Deal;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ final class Query {
     }
 
     final WorkCounter work = new WorkCounter();
+    final ExclusionChecker exclusionChecker;
 
     // The lists of the request.
     final TermSet allowedSeats = new TermSet(work);
@@ -78,8 +81,14 @@ final class Query {
     /** The result of {@link #getMarkupCacheKey}, or 0 until it is needed. */
     private long markupCacheKey;
 
+    /** Creates a query that finds no shared list. */
     Query(Terms terms) {
+        this(terms, _ -> null);
+    }
+
+    Query(Terms terms, Function<String, @Nullable ExclusionSet> findList) {
         this.terms = terms;
+        exclusionChecker = new ExclusionChecker(this, findList);
         pods = new Pods(terms, work);
         Arrays.setAll(termsByDimension, _ -> new TermSet(work));
     }

@@ -15,6 +15,11 @@ public enum Rule {
     SEGMENTS("the user has none of targeting.segments"),
     COUNTRIES("the country is not in targeting.countries"),
     DEVICE_TYPES("the device type is not in targeting.device_types"),
+    EXCLUDED_LIST_IDS(
+            "a list of targeting.excluded_list_ids has the request's value, the request has none, or the list is deleted"),
+    EXCLUDED_DOMAINS("the site or app is in targeting.excluded_domains, or unknown"),
+    EXCLUDED_COUNTRIES("the country is in targeting.excluded_countries, or unknown"),
+    EXCLUDED_SEGMENTS("the user has one of targeting.excluded_segments, or no usable segment"),
     FORMAT("no creative has an offered format and size"),
     WSEAT("wseat does not list the campaign's seat"),
     BSEAT("bseat lists the campaign's seat"),

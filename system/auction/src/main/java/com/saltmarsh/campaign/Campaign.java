@@ -162,6 +162,23 @@ public record Campaign(
                 name);
     }
 
+    public Campaign withTargeting(Targeting newTargeting) {
+        return new Campaign(
+                id,
+                advertiserId,
+                status,
+                budgetMicros,
+                bidPriceMicros,
+                maxBidPriceMicros,
+                startTime,
+                endTime,
+                newTargeting,
+                creatives,
+                seat,
+                isPriceAtMaximum,
+                name);
+    }
+
     public Campaign withName(String newName) {
         return new Campaign(
                 id,

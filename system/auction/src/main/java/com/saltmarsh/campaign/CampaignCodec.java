@@ -1,5 +1,7 @@
 package com.saltmarsh.campaign;
 
+import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -24,6 +26,9 @@ public final class CampaignCodec {
     /** Stands for a set maximum that equals the price. No valid maximum has this value. */
     private static final long PRICE_AT_MAXIMUM = -1;
 
+    /** Exclusions end the targeting, and only if there are any. */
+    private static final Codec<Exclusions> EXCLUSIONS_CODEC = Codecs.deriveCodec(Exclusions.class);
+
     private CampaignCodec() {}
 
     public static byte[] encode(Campaign campaign) {
@@ -44,7 +49,8 @@ public final class CampaignCodec {
                         creative.advertiserDomain(),
                         creative.categories(),
                         creative.metadata(),
-                        Version2MarkupAnalyzer.analyzeMarkup(creative.format(), creative.markup()), creative.noticeUrls()))
+                        Version2MarkupAnalyzer.analyzeMarkup(creative.format(), creative.markup()),
+                        creative.noticeUrls()))
                 .toList();
         return encode(campaign.withBudgetMicros(0).withCreatives(creatives), 2);
     }
@@ -162,6 +168,9 @@ public final class CampaignCodec {
         writeStrings(targeting.domains(), writer);
         writeInts(targeting.deviceTypes(), writer);
         writeStrings(targeting.segments(), writer);
+        if (!targeting.exclusions().isEmpty()) {
+            EXCLUSIONS_CODEC.write(targeting.exclusions(), writer);
+        }
         return writer.toByteArray();
     }
 
@@ -170,15 +179,38 @@ public final class CampaignCodec {
             reader.skipString();
             return Targeting.ANY;
         }
-        if (version > FIRST_VERSION) {
-            reader.readCount();
-        }
+        int byteCount = version > FIRST_VERSION ? reader.readCount() : 0;
+        int endPosition = reader.position() + byteCount;
         return new Targeting(
                 readStrings(reader),
                 readStrings(reader),
                 readStrings(reader),
                 reader.readList(WireReader::readInt),
-                readStrings(reader));
+                readStrings(reader),
+                reader.position() < endPosition ? EXCLUSIONS_CODEC.read(reader) : Exclusions.NONE);
+    }
+
+    /** Tells this from the result of {@link #encode}, without decoding it. */
+    public static boolean hasExclusions(byte[] bytes) {
+        var reader = new WireReader(bytes);
+        skipHead(reader);
+        int byteCount = reader.readCount();
+        int endPosition = reader.position() + byteCount;
+        // The deals, the countries and the domains, then the device types and the segments.
+        skipStrings(reader);
+        skipStrings(reader);
+        skipStrings(reader);
+        for (int count = reader.readCount(); count > 0; count--) {
+            reader.readInt();
+        }
+        skipStrings(reader);
+        return reader.position() < endPosition;
+    }
+
+    private static void skipStrings(WireReader reader) {
+        for (int count = reader.readCount(); count > 0; count--) {
+            reader.skipString();
+        }
     }
 
     private static void writeCreative(Creative creative, WireWriter writer, int version) {
@@ -207,7 +239,7 @@ public final class CampaignCodec {
                 reader.readString(),
                 readStrings(reader),
                 version == FIRST_VERSION ? CreativeMetadata.NONE : readMetadata(reader),
-                version == FIRST_VERSION ? MarkupFacts.NONE : readFacts(reader, version), NoticeUrls.NONE);
+                version == FIRST_VERSION ? MarkupFacts.NONE : readFacts(reader, version));
     }
 
     private static void writeMetadata(CreativeMetadata metadata, WireWriter writer) {

@@ -112,7 +112,12 @@ public final class CampaignJson {
                 fields.readStrings("countries"),
                 fields.readStrings("domains"),
                 fields.readDeviceTypes("device_types"),
-                fields.readStrings("segments"));
+                fields.readStrings("segments"),
+                new Exclusions(
+                        fields.readStrings("excluded_domains"),
+                        fields.readStrings("excluded_countries"),
+                        fields.readStrings("excluded_segments"),
+                        fields.readStrings("excluded_list_ids")));
     }
 
     private static Creative readCreative(JsonFields fields) {
@@ -124,16 +129,20 @@ public final class CampaignJson {
             case VIDEO -> fields.requireFields("duration_seconds", "mime_type");
         }
         return new Creative(
-                id,
-                format,
-                fields.readInt("width", 0),
-                fields.readInt("height", 0),
-                fields.readInt("duration_seconds", 0),
-                fields.readString("mime_type"),
-                fields.readString("markup"),
-                fields.readString("advertiser_domain"),
-                fields.readStrings("categories"),
-                readMetadata(fields)).withNoticeUrls(new NoticeUrls(fields.readString("win_notice_url"), fields.readString("billing_notice_url"), fields.readString("loss_notice_url")));
+                        id,
+                        format,
+                        fields.readInt("width", 0),
+                        fields.readInt("height", 0),
+                        fields.readInt("duration_seconds", 0),
+                        fields.readString("mime_type"),
+                        fields.readString("markup"),
+                        fields.readString("advertiser_domain"),
+                        fields.readStrings("categories"),
+                        readMetadata(fields))
+                .withNoticeUrls(new NoticeUrls(
+                        fields.readString("win_notice_url"),
+                        fields.readString("billing_notice_url"),
+                        fields.readString("loss_notice_url")));
     }
 
     private static CreativeMetadata readMetadata(JsonFields fields) {
@@ -152,6 +161,16 @@ public final class CampaignJson {
         targeting.domains().forEach(tree.putArray("domains")::add);
         targeting.deviceTypes().forEach(tree.putArray("device_types")::add);
         targeting.segments().forEach(tree.putArray("segments")::add);
+        putOptionalStrings(tree, "excluded_domains", targeting.exclusions().domains());
+        putOptionalStrings(tree, "excluded_countries", targeting.exclusions().countries());
+        putOptionalStrings(tree, "excluded_segments", targeting.exclusions().segments());
+        putOptionalStrings(tree, "excluded_list_ids", targeting.exclusions().listIds());
+    }
+
+    private static void putOptionalStrings(ObjectNode tree, String name, List<String> values) {
+        if (!values.isEmpty()) {
+            values.forEach(tree.putArray(name)::add);
+        }
     }
 
     private static void writeCreative(Creative creative, ObjectNode tree) {
@@ -167,9 +186,9 @@ public final class CampaignJson {
         putOptionalString(tree, "advertiser_domain", creative.advertiserDomain());
         creative.categories().forEach(tree.putArray("categories")::add);
         writeMetadata(creative.metadata(), tree);
-putOptionalString(tree, "win_notice_url", creative.noticeUrls().winUrl());
-putOptionalString(tree, "billing_notice_url", creative.noticeUrls().billingUrl());
-putOptionalString(tree, "loss_notice_url", creative.noticeUrls().lossUrl());
+        putOptionalString(tree, "win_notice_url", creative.noticeUrls().winUrl());
+        putOptionalString(tree, "billing_notice_url", creative.noticeUrls().billingUrl());
+        putOptionalString(tree, "loss_notice_url", creative.noticeUrls().lossUrl());
     }
 
     /** Writes only what is declared. */
@@ -181,8 +200,7 @@ putOptionalString(tree, "loss_notice_url", creative.noticeUrls().lossUrl());
                 .forEach(code -> tree.withArrayProperty("attributes").add(code));
         putOptionalString(tree, "language", metadata.language());
         putOptionalString(tree, "app_bundle", metadata.appBundle());
-        metadata.mimeTypes()
-                .forEach(type -> tree.withArrayProperty("mime_types").add(type));
+        putOptionalStrings(tree, "mime_types", metadata.mimeTypes());
         metadata.apiFrameworks()
                 .forEach(code -> tree.withArrayProperty("api_frameworks").add(code));
     }

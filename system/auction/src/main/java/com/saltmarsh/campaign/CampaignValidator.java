@@ -1,6 +1,5 @@
 package com.saltmarsh.campaign;
 
-import java.util.regex.Matcher;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +31,17 @@ public final class CampaignValidator {
 
     public static final int MAX_URL_LENGTH = 2048;
 
-/** Bounds how much a text grows in a bid. */
-public static final int MAX_MACROS = 256;
+    /** Bounds how much a text grows in a bid. */
+    public static final int MAX_MACROS = 256;
 
-private static final Pattern HTTP_URL = Pattern.compile("(?i)https?://(?![/?#])[!-~&&[^\"<>]]++");
-private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
+    private static final Pattern HTTP_URL = Pattern.compile("(?i)https?://(?![/?#])[!-~&&[^\"<>]]++");
+    public static final int MAX_EXCLUDED_LISTS = 32;
+
+    /** A host name or an app bundle. */
+    public static final Pattern HOST = Pattern.compile("\\w[\\w-]*+(\\.[\\w-]++)*+");
+
+    private static final int MAX_LIST_ERRORS = 100;
+    private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
     private static final Pattern LANGUAGE_TAG = Pattern.compile("\\p{Alpha}{2,3}(-\\p{Alnum}{1,8}){0,8}");
     private static final Pattern MIME_TYPE = Pattern.compile("[\\w.+-]{1,127}/[\\w.+-]{1,127}");
     private static final Pattern APP_BUNDLE = Pattern.compile("\\w[\\w.-]{0,255}");
@@ -61,10 +67,7 @@ private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.99999
     }
 
     private void checkCampaign(Campaign campaign) {
-        checkName("id", campaign.id(), MAX_ID_LENGTH);
-        if (campaign.id().equals(".") || campaign.id().equals("..")) {
-            addError("id", campaign.id(), "must not be a dot segment of a URL path");
-        }
+        checkId("id", campaign.id());
         checkName("advertiser_id", campaign.advertiserId(), MAX_ID_LENGTH);
         if (!campaign.name().isEmpty()) {
             checkValue("name", campaign.name());
@@ -122,14 +125,60 @@ private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.99999
 
     private void checkTargeting(Targeting targeting) {
         checkList("targeting.deal_ids", targeting.dealIds(), MAX_TARGETING_VALUES, this::checkValue);
-        checkList("targeting.countries", targeting.countries(), MAX_TARGETING_VALUES, (path, code) -> {
-            if (Countries.findIndex(code) == Countries.UNKNOWN) {
-                addError(path, code, "must be an ISO 3166-1 alpha-2 or alpha-3 code");
-            }
-        });
+        checkList("targeting.countries", targeting.countries(), MAX_TARGETING_VALUES, this::checkCountry);
         checkList("targeting.domains", targeting.domains(), MAX_TARGETING_VALUES, this::checkValue);
         checkList("targeting.device_types", targeting.deviceTypes(), MAX_TARGETING_VALUES, this::checkCode);
         checkList("targeting.segments", targeting.segments(), MAX_TARGETING_VALUES, this::checkValue);
+        Exclusions exclusions = targeting.exclusions();
+        checkList("targeting.excluded_domains", exclusions.domains(), MAX_TARGETING_VALUES, this::checkExcludedDomain);
+        checkList("targeting.excluded_countries", exclusions.countries(), MAX_TARGETING_VALUES, this::checkCountry);
+        checkList("targeting.excluded_segments", exclusions.segments(), MAX_TARGETING_VALUES, this::checkValue);
+        checkList("targeting.excluded_list_ids", exclusions.listIds(), MAX_EXCLUDED_LISTS, this::checkId);
+    }
+
+    private void checkCountry(String path, String code) {
+        if (Countries.findIndex(code) == Countries.UNKNOWN) {
+            addError(path, code, "must be an ISO 3166-1 alpha-2 or alpha-3 code");
+        }
+    }
+
+    /** A value that no request can have, such as a wildcard, would silently exclude nothing. */
+    private void checkExcludedDomain(String path, String domain) {
+        checkValue(path, domain);
+        if (!Domains.isWithoutPath(domain)
+                || !HOST.matcher(Domains.getHost(domain)).matches()) {
+            addError(
+                    path,
+                    domain,
+                    "must be a domain without a path or a wildcard, which covers its subdomains, or an app bundle");
+        }
+    }
+
+    private void checkId(String path, String id) {
+        checkName(path, id, MAX_ID_LENGTH);
+        if (id.equals(".") || id.equals("..")) {
+            addError(path, id, "must not be a dot segment of a URL path");
+        }
+    }
+
+    /** Returns the first errors of {@code list}. */
+    static List<FieldError> validateList(ExclusionList list) {
+        var validator = new CampaignValidator(_ -> null);
+        validator.checkId("id", list.id());
+        validator.checkList(
+                "values",
+                list.values(),
+                ExclusionList.MAX_VALUE_COUNT,
+                switch (list.type()) {
+                    case DOMAINS -> validator::checkExcludedDomain;
+                    case COUNTRIES -> validator::checkCountry;
+                    case SEGMENTS -> validator::checkValue;
+                });
+        int byteCount = list.values().stream()
+                .mapToInt(value -> value.getBytes(StandardCharsets.UTF_8).length)
+                .sum();
+        validator.checkByteCount("values", byteCount, ExclusionList.MAX_BYTES);
+        return validator.errors.stream().limit(MAX_LIST_ERRORS).toList();
     }
 
     private void checkCreatives(List<Creative> creatives) {
@@ -164,38 +213,38 @@ private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.99999
         }
         checkList(path + ".categories", creative.categories(), MAX_CATEGORIES, this::checkValue);
         checkMetadata(path, creative.metadata());
-checkMacros(path + ".markup", creative.markup());
-checkOptionalUrl(path + ".win_notice_url", creative.noticeUrls().winUrl());
-checkOptionalUrl(path + ".billing_notice_url", creative.noticeUrls().billingUrl());
-checkOptionalUrl(path + ".loss_notice_url", creative.noticeUrls().lossUrl());
-}
-
-private void checkOptionalUrl(String path, String url) {
-    if (!url.isEmpty()) {
-        checkUrl(path, url);
+        checkMacros(path + ".markup", creative.markup());
+        checkOptionalUrl(path + ".win_notice_url", creative.noticeUrls().winUrl());
+        checkOptionalUrl(path + ".billing_notice_url", creative.noticeUrls().billingUrl());
+        checkOptionalUrl(path + ".loss_notice_url", creative.noticeUrls().lossUrl());
     }
-}
 
-private void checkUrl(String path, String url) {
-    checkName(path, url, MAX_URL_LENGTH);
-    checkSyntax(path, url, HTTP_URL, "an http:// or https:// URL in ASCII, without spaces or quotation marks");
-    checkMacros(path, url);
-}
-
-/** A misspelled macro would reach the tracker as text. */
-private void checkMacros(String path, String text) {
-    Matcher matcher = Macro.SYNTAX.matcher(text);
-    for (int count = 1; matcher.find(); count++) {
-        if (Macro.findByText(matcher.group()) == null) {
-            addError(path, matcher.group(), "must be one of the macros " + List.of(Macro.values()));
-            return;
-        }
-        if (count > MAX_MACROS) {
-            errors.add(new FieldError(path, "must have at most %d macros".formatted(MAX_MACROS)));
-            return;
+    private void checkOptionalUrl(String path, String url) {
+        if (!url.isEmpty()) {
+            checkUrl(path, url);
         }
     }
-}
+
+    private void checkUrl(String path, String url) {
+        checkName(path, url, MAX_URL_LENGTH);
+        checkSyntax(path, url, HTTP_URL, "an http:// or https:// URL in ASCII, without spaces or quotation marks");
+        checkMacros(path, url);
+    }
+
+    /** A misspelled macro would reach the tracker as text. */
+    private void checkMacros(String path, String text) {
+        Matcher matcher = Macro.SYNTAX.matcher(text);
+        for (int count = 1; matcher.find(); count++) {
+            if (Macro.findByText(matcher.group()) == null) {
+                addError(path, matcher.group(), "must be one of the macros " + List.of(Macro.values()));
+                return;
+            }
+            if (count > MAX_MACROS) {
+                errors.add(new FieldError(path, "must have at most %d macros".formatted(MAX_MACROS)));
+                return;
+            }
+        }
+    }
 
     private void checkMetadata(String path, CreativeMetadata metadata) {
         checkCode(path + ".category_taxonomy", metadata.categoryTaxonomy());

@@ -1,6 +1,7 @@
 package com.saltmarsh.campaign;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -12,11 +13,22 @@ public final class Countries {
 
     private static final Map<String, Integer> INDEX_BY_CODE = createIndexes();
 
+    private static final String[] ALPHA3_CODES = INDEX_BY_CODE.keySet().stream()
+            .filter(code -> code.length() == 3)
+            .sorted(Comparator.comparing(Countries::findIndex))
+            .toArray(String[]::new);
+
     private Countries() {}
 
     /** Returns the index of {@code code}, or {@link #UNKNOWN}. Indexes depend on the JDK, so they are never stored. */
     public static int findIndex(String code) {
         return INDEX_BY_CODE.getOrDefault(code.toUpperCase(Locale.ROOT), UNKNOWN);
+    }
+
+    /** Returns an empty string for an unknown code. */
+    public static String convertToAlpha3(String code) {
+        int index = findIndex(code);
+        return index == UNKNOWN ? "" : ALPHA3_CODES[index];
     }
 
     /** Returns every alpha-2 and alpha-3 code. */

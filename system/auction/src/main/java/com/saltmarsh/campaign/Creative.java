@@ -19,9 +19,9 @@ public record Creative(
         List<String> categories,
         CreativeMetadata metadata,
         MarkupFacts facts,
-NoticeUrls noticeUrls) {
+        NoticeUrls noticeUrls) {
 
-private static final String CATEGORY_SEPARATORS = ",;|";
+    private static final String CATEGORY_SEPARATORS = ",;|";
 
     /** The kind of impression that a creative fits. */
     public enum Format {
@@ -52,10 +52,16 @@ private static final String CATEGORY_SEPARATORS = ",;|";
                 advertiserDomain,
                 categories,
                 metadata,
-                MarkupAnalyzer.analyzeMarkup(format, markup), NoticeUrls.NONE);
+                MarkupAnalyzer.analyzeMarkup(format, markup));
     }
 
-    /** Creates a creative that declares no metadata. */
+    /** Creates a creative without notice URLs. */
+public Creative(String id, Format format, int width, int height, int durationSeconds, String mimeType, String markup,
+String advertiserDomain, List<String> categories, CreativeMetadata metadata, MarkupFacts facts) {
+this(id, format, width, height, durationSeconds, mimeType, markup, advertiserDomain, categories, metadata, facts, NoticeUrls.NONE);
+}
+
+/** Creates a creative that declares no metadata. */
     public Creative(
             String id,
             Format format,
@@ -105,12 +111,34 @@ private static final String CATEGORY_SEPARATORS = ",;|";
     /** Returns the creative with facts that are derived from its markup again. */
     public Creative deriveFacts() {
         return new Creative(
-                id, format, width, height, durationSeconds, mimeType, markup, advertiserDomain, categories, metadata).withNoticeUrls(noticeUrls);
-}
+                        id,
+                        format,
+                        width,
+                        height,
+                        durationSeconds,
+                        mimeType,
+                        markup,
+                        advertiserDomain,
+                        categories,
+                        metadata)
+                .withNoticeUrls(noticeUrls);
+    }
 
-public Creative withNoticeUrls(NoticeUrls newUrls) {
-return new Creative(id, format, width, height, durationSeconds, mimeType, markup, advertiserDomain, categories, metadata, facts, newUrls);
-}
+    public Creative withNoticeUrls(NoticeUrls newUrls) {
+        return new Creative(
+                id,
+                format,
+                width,
+                height,
+                durationSeconds,
+                mimeType,
+                markup,
+                advertiserDomain,
+                categories,
+                metadata,
+                facts,
+                newUrls);
+    }
 
     /** Removes or restores markup that is stored separately. The facts stay. */
     public Creative withStoredMarkup(String storedMarkup) {
@@ -124,6 +152,8 @@ return new Creative(id, format, width, height, durationSeconds, mimeType, markup
                 storedMarkup,
                 advertiserDomain,
                 categories,
-                metadata, facts, noticeUrls);
+                metadata,
+                facts,
+                noticeUrls);
     }
 }

@@ -1,13 +1,13 @@
 package com.saltmarsh.campaign;
 
-import java.util.function.UnaryOperator;
-import java.util.List;
-import java.util.ArrayList;
-import com.saltmarsh.wire.WireFormatException;
-import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.Codec;
+import com.saltmarsh.wire.Codecs;
+import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * The fields at the end of an encoded campaign. Each is a tag and a value, and is written only if it is set. A campaign
@@ -17,27 +17,29 @@ final class OptionalFields {
     /** The order is part of the stored format. */
     private enum Tag {
         NAME,
-/** A creative's index, and its value. */
-NOTICE_URLS
-}
+        /** A creative's index, and its value. */
+        NOTICE_URLS,
+        /** See {@link ListCodec}. */
+        EXCLUSION_SET
+    }
 
     private static final Codec<NoticeUrls> NOTICE_URLS_CODEC = Codecs.deriveCodec(NoticeUrls.class);
 
-private OptionalFields() {}
+    private OptionalFields() {}
 
     static void writeFields(Campaign campaign, WireWriter writer) {
         if (!campaign.name().isEmpty()) {
             writer.writeEnum(Tag.NAME);
             writer.writeString(campaign.name());
-}
-for (int index = 0; index < campaign.creatives().size(); index++) {
-    Creative creative = campaign.creatives().get(index);
-    if (!creative.noticeUrls().equals(NoticeUrls.NONE)) {
-        writer.writeEnum(Tag.NOTICE_URLS);
-        writer.writeInt(index);
-        NOTICE_URLS_CODEC.write(creative.noticeUrls(), writer);
-    }
-}
+        }
+        for (int index = 0; index < campaign.creatives().size(); index++) {
+            Creative creative = campaign.creatives().get(index);
+            if (!creative.noticeUrls().equals(NoticeUrls.NONE)) {
+                writer.writeEnum(Tag.NOTICE_URLS);
+                writer.writeInt(index);
+                NOTICE_URLS_CODEC.write(creative.noticeUrls(), writer);
+            }
+        }
     }
 
     /** Returns {@code campaign} with the fields from the position of {@code reader} to its end. */
@@ -46,18 +48,36 @@ for (int index = 0; index < campaign.creatives().size(); index++) {
         while (reader.hasRemaining()) {
             result = switch (reader.readEnum(Tag.values())) {
                 case NAME -> result.withName(reader.readString());
-case NOTICE_URLS -> editCreative(result, reader.readInt(), creative -> creative.withNoticeUrls(NOTICE_URLS_CODEC.read(reader)));
+                case EXCLUSION_SET -> {
+                    var _ = ExclusionSet.read(reader);
+                    yield result;
+                }
+                case NOTICE_URLS ->
+                    editCreative(
+                            result,
+                            reader.readInt(),
+                            creative -> creative.withNoticeUrls(NOTICE_URLS_CODEC.read(reader)));
             };
         }
         return result;
-}
-
-private static Campaign editCreative(Campaign campaign, int index, UnaryOperator<Creative> edit) {
-    List<Creative> creatives = new ArrayList<>(campaign.creatives());
-    if (index < 0 || index >= creatives.size()) {
-        throw new WireFormatException("creativeIndex=%d must be below size=%d".formatted(index, creatives.size()));
     }
-    creatives.set(index, edit.apply(creatives.get(index)));
-    return campaign.withCreatives(List.copyOf(creatives));
-}
+
+    static void writeExclusionSet(ExclusionSet set, WireWriter writer) {
+        writer.writeEnum(Tag.EXCLUSION_SET);
+        set.write(writer);
+    }
+
+    static ExclusionSet readExclusionSet(WireReader reader) {
+        reader.readEnum(Tag.values());
+        return ExclusionSet.read(reader);
+    }
+
+    private static Campaign editCreative(Campaign campaign, int index, UnaryOperator<Creative> edit) {
+        List<Creative> creatives = new ArrayList<>(campaign.creatives());
+        if (index < 0 || index >= creatives.size()) {
+            throw new WireFormatException("creativeIndex=%d must be below size=%d".formatted(index, creatives.size()));
+        }
+        creatives.set(index, edit.apply(creatives.get(index)));
+        return campaign.withCreatives(List.copyOf(creatives));
+    }
 }

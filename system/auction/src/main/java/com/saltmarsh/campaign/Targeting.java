@@ -8,7 +8,22 @@ public record Targeting(
         List<String> countries,
         List<String> domains,
         List<Integer> deviceTypes,
-        List<String> segments) {
+        List<String> segments,
+        Exclusions exclusions) {
 
     public static final Targeting ANY = new Targeting(List.of(), List.of(), List.of(), List.of(), List.of());
+
+    /** Creates a targeting without exclusions. */
+    public Targeting(
+            List<String> dealIds,
+            List<String> countries,
+            List<String> domains,
+            List<Integer> deviceTypes,
+            List<String> segments) {
+        this(dealIds, countries, domains, deviceTypes, segments, Exclusions.NONE);
+    }
+
+    public Targeting withExclusions(Exclusions newExclusions) {
+        return new Targeting(dealIds, countries, domains, deviceTypes, segments, newExclusions);
+    }
 }

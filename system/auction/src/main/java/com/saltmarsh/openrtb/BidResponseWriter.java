@@ -1,7 +1,7 @@
 package com.saltmarsh.openrtb;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import com.saltmarsh.campaign.Macro;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +56,9 @@ public final class BidResponseWriter {
             writeString(dealId);
         }
         writeBytes(creative.members);
-if (creative.macroMembers != null) {
-writeMacroText(creative.macroMembers, bidId);
-}
+        if (creative.macroMembers != null) {
+            writeMacroText(creative.macroMembers, bidId);
+        }
         writeByte('}');
     }
 
@@ -92,27 +92,27 @@ writeMacroText(creative.macroMembers, bidId);
     }
 
     private void writeMacroText(MacroText text, String bidId) {
-    for (int index = 0; index < text.macros().length; index++) {
-        writeBytes(text.literals()[index]);
-        if (text.macros()[index] == Macro.BID_ID) {
-            writeBytes(encodeText(bidId));
-        } else {
-            writeDigits(computeCachebuster(bidId));
+        for (int index = 0; index < text.macros().length; index++) {
+            writeBytes(text.literals()[index]);
+            if (text.macros()[index] == Macro.BID_ID) {
+                writeBytes(encodeText(bidId));
+            } else {
+                writeDigits(computeCachebuster(bidId));
+            }
         }
+        writeBytes(text.literals()[text.macros().length]);
     }
-    writeBytes(text.literals()[text.macros().length]);
-}
 
-/** Returns 53 bits, which a script's number holds exactly. Bid ids are unique, so their hash needs no random source. */
-private static long computeCachebuster(String bidId) {
-    long hash = 0;
-    for (int index = 0; index < bidId.length(); index++) {
-        hash = HashCommon.mix(hash ^ bidId.charAt(index));
+    /** Returns 53 bits, which a script's number holds exactly. Bid ids are unique, so their hash needs no random source. */
+    private static long computeCachebuster(String bidId) {
+        long hash = 0;
+        for (int index = 0; index < bidId.length(); index++) {
+            hash = HashCommon.mix(hash ^ bidId.charAt(index));
+        }
+        return hash >>> 11;
     }
-    return hash >>> 11;
-}
 
-private void writeCpm(long priceMicros) {
+    private void writeCpm(long priceMicros) {
         writeDigits(priceMicros / MICROS_PER_CPM_DOLLAR);
         int fraction = (int) (priceMicros % MICROS_PER_CPM_DOLLAR);
         if (fraction != 0) {

@@ -1,15 +1,15 @@
 package com.saltmarsh.openrtb;
 
-import org.jspecify.annotations.Nullable;
-import com.saltmarsh.campaign.Macro;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.CreativeMetadata;
+import com.saltmarsh.campaign.Macro;
 import com.saltmarsh.campaign.MarkupFacts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of a bid that depend only on its creative, encoded once so that a response copies them. */
 public final class CreativeTemplate {
@@ -36,14 +36,14 @@ public final class CreativeTemplate {
         json.append(",\"cid\":").append(quoteString(campaign.id()));
         json.append(",\"crid\":").append(quoteString(creative.id()));
         var content = new StringBuilder();
-appendString(content, "nurl", creative.noticeUrls().winUrl());
-appendString(content, "burl", creative.noticeUrls().billingUrl());
-appendString(content, "lurl", creative.noticeUrls().lossUrl());
-content.append(",\"adm\":").append(quoteString(creative.markup()));
-boolean hasMacros = Macro.SYNTAX.matcher(content).find();
-if (!hasMacros) {
-    json.append(content);
-}
+        appendString(content, "nurl", creative.noticeUrls().winUrl());
+        appendString(content, "burl", creative.noticeUrls().billingUrl());
+        appendString(content, "lurl", creative.noticeUrls().lossUrl());
+        content.append(",\"adm\":").append(quoteString(creative.markup()));
+        boolean hasMacros = Macro.SYNTAX.matcher(content).find();
+        if (!hasMacros) {
+            json.append(content);
+        }
         String domain = creative.getAdvertiserHost();
         json.append(",\"adomain\":[")
                 .append(domain.isEmpty() ? "" : quoteString(domain))
@@ -73,12 +73,15 @@ if (!hasMacros) {
         if (creative.facts().vastProtocol() != MarkupFacts.UNKNOWN_PROTOCOL) {
             json.append(",\"protocol\":").append(creative.facts().vastProtocol());
         }
-        return new CreativeTemplate(json.toString().getBytes(StandardCharsets.UTF_8), hasMacros ? MacroText.parse(content.toString(), campaign.id()) : null, campaign.seat());
+        return new CreativeTemplate(
+                json.toString().getBytes(StandardCharsets.UTF_8),
+                hasMacros ? MacroText.parse(content.toString(), campaign.id()) : null,
+                campaign.seat());
     }
 
     /** Returns an upper bound if the creative has macros. */
-public int getByteCount() {
-return byteCount;
+    public int getByteCount() {
+        return byteCount;
     }
 
     /** Returns the campaign's seat, or an empty string. */

@@ -2,6 +2,7 @@ package com.saltmarsh.auction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.saltmarsh.campaign.ExclusionSet;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -43,6 +44,11 @@ class CreativeClassTest {
             case "int" -> List.of(5, 6);
             case "long" -> List.of(7L, 8L);
             case "com.saltmarsh.auction.TermList" -> List.of(TermList.EMPTY, TermList.wrap(new long[] {9}));
+            case "java.lang.String" -> List.of("a", "b");
+            case "com.saltmarsh.campaign.ExclusionSet" ->
+                List.of(
+                        ExclusionSet.of(ExclusionSet.Type.SEGMENTS, List.of()),
+                        ExclusionSet.of(ExclusionSet.Type.SEGMENTS, List.of("a")));
             default -> listRecordVariants((Class<?>) type);
         };
     }

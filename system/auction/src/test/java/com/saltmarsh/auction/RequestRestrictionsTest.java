@@ -328,6 +328,35 @@ class RequestRestrictionsTest {
         assertResult(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            excluded_domains: ['bad.example']     | site: {domain: 'BAD.example.'}                          | excluded_domains
+            excluded_domains: ['www.bad.example'] | site: {domain: 'a.b.bad.example'}                       | excluded_domains
+            excluded_domains: ['bad.example']     | site: {domain: 'ok.example', page: '//m.bad.example/a'} | excluded_domains
+            excluded_domains: ['bücher.example']  | site: {domain: 'www.xn--bcher-kva.example'}             | excluded_domains
+            excluded_domains: ['com.bad']         | app: {bundle: 'com.Bad'}                                | excluded_domains
+            excluded_domains: ['bad.example']     | site: {domain: ' '}                                     | excluded_domains
+            excluded_domains: ['bad.example']     | site: {domain: 'notbad.example'}                        | 2500
+            excluded_domains: ['a.bad.example']   | site: {domain: 'bad.example'}                           | 2500
+            excluded_domains: ['com.bad']         | app: {bundle: 'com.bad.not'}                            | 2500
+            excluded_domains: ['bad.example'], domains: ['bad.example'] | site: {domain: 'bad.example'}     | excluded_domains
+            excluded_countries: ['fr']            | device: {geo: {country: 'FRA'}}                         | excluded_countries
+            excluded_countries: ['FRA']           | device: {geo: {country: 'France'}}                      | excluded_countries
+            excluded_countries: ['FRA']           |                                                         | excluded_countries
+            excluded_countries: ['FRA']           | device: {geo: {country: 'de'}}                          | 2500
+            excluded_segments: ['é']              | user: {data: [{segment: [{id: 'a'}, {id: 'é'}]}]}       | excluded_segments
+            excluded_segments: ['a', 'b', 'c']    | user: {data: [{segment: [{id: 'b'}]}]}                  | excluded_segments
+            excluded_segments: ['a']              | user: {data: [{segment: [{name: 'no id'}]}]}            | excluded_segments
+            excluded_segments: ['a']              | user: {data: [{segment: [{id: 'b'}]}]}, regs: {gdpr: 1} | excluded_segments
+            excluded_segments: ['a']              | user: {data: [{segment: [{id: 'A'}]}]}                  | 2500
+            excluded_list_ids: ['missing']        | site: {domain: 'ok.example'}                            | excluded_list_ids
+            """)
+    void appliesExclusions(String targetingMembers, String requestMembers, String expected) {
+        campaign.set("targeting", parseMembers(targetingMembers));
+        addMembers(request, requestMembers);
+        assertResult(expected);
+    }
+
     @Test
     void usesLaterCreativeWhenTheFloorOfTheFirstIsTooHigh() {
         useVideo("mincpmpersec: 0.3", createVast(MEDIA_FILE));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.CampaignValidator;
 import com.saltmarsh.campaign.Creative;
@@ -57,6 +58,31 @@ class BidResponseWriterTest {
         assertThat(response.at("/seatbid/0/bid/1").toString())
                 .contains("\"price\":2.5,")
                 .doesNotContain("dealid");
+    }
+
+    @Example
+    void expandsOwnMacrosInMarkupAndNoticeUrlsOnly() throws IOException {
+        Campaign campaign = CampaignCodec.decode(CampaignCodec.encode(CampaignJson.parse("""
+                {"id": "a b&<$1", "advertiser_id": "acme", "budget_micros": 1, "bid_price_micros": 1,
+                 "creatives": [{"id": "${SALTMARSH_BID_ID}", "width": 1, "height": 2,
+                   "markup": "${SALTMARSH_BID_ID}${SALTMARSH_CAMPAIGN_ID} é ${AUCTION_ID}",
+                   "win_notice_url": "https://t.example/?b=${SALTMARSH_BID_ID}&p=${AUCTION_PRICE}",
+                   "loss_notice_url": "https://t.example/${SALTMARSH_CACHEBUSTER}"}]}""")));
+        var template = CreativeTemplate.of(campaign, 0);
+        writer.begin("r");
+        writer.addBid("bid-1-1", "1", 1, "", template);
+        writer.addBid("bid-1-2", "2", 1, "", template);
+        writer.end();
+
+        JsonNode bids = MAPPER.readTree(writer.array(), 0, writer.size()).at("/seatbid/0/bid");
+        assertThat(bids.at("/1/adm").asText()).isEqualTo("bid-1-2a%20b%26%3C%241 é ${AUCTION_ID}");
+        assertThat(bids.at("/0/nurl").asText()).isEqualTo("https://t.example/?b=bid-1-1&p=${AUCTION_PRICE}");
+        assertThat(bids.at("/0/crid").asText()).isEqualTo("${SALTMARSH_BID_ID}");
+        assertThat(bids.findValuesAsText("lurl"))
+                .doesNotHaveDuplicates()
+                .hasSize(2)
+                .allMatch(url -> url.matches("https://t.example/\\d+"));
+        assertThat(bids.findValues("burl")).isEmpty();
     }
 
     @Example

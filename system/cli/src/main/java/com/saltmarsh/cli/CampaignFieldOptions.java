@@ -81,6 +81,30 @@ final class CampaignFieldOptions {
     private @Nullable String segments;
 
     @Option(
+            names = "--excluded-domains",
+            paramLabel = "LIST",
+            description = "Comma-separated domains, with their subdomains, and app bundles not to bid on.")
+    private @Nullable String excludedDomains;
+
+    @Option(
+            names = "--excluded-countries",
+            paramLabel = "LIST",
+            description = "Comma-separated countries not to bid in.")
+    private @Nullable String excludedCountries;
+
+    @Option(
+            names = "--excluded-segments",
+            paramLabel = "LIST",
+            description = "Comma-separated user segments not to bid on.")
+    private @Nullable String excludedSegments;
+
+    @Option(
+            names = "--excluded-list-ids",
+            paramLabel = "LIST",
+            description = "Comma-separated ids of shared lists; see 'saltmarsh list'.")
+    private @Nullable String excludedListIds;
+
+    @Option(
             names = "--creative-id",
             paramLabel = "ID",
             description =
@@ -132,16 +156,25 @@ final class CampaignFieldOptions {
             description = "The comma-separated AdCOM API numbers that the creative requires.")
     private @Nullable String apiFrameworks;
 
-    @Option(names = "--win-notice-url", paramLabel = "URL", description = "The creative's nurl, which the exchange calls when the bid wins.")
-private @Nullable String winNoticeUrl;
+    @Option(
+            names = "--win-notice-url",
+            paramLabel = "URL",
+            description = "The creative's nurl, which the exchange calls when the bid wins.")
+    private @Nullable String winNoticeUrl;
 
-@Option(names = "--billing-notice-url", paramLabel = "URL", description = "The creative's burl, which the exchange calls when the impression is billable.")
-private @Nullable String billingNoticeUrl;
+    @Option(
+            names = "--billing-notice-url",
+            paramLabel = "URL",
+            description = "The creative's burl, which the exchange calls when the impression is billable.")
+    private @Nullable String billingNoticeUrl;
 
-@Option(names = "--loss-notice-url", paramLabel = "URL", description = "The creative's lurl, which the exchange calls when the bid loses.")
-private @Nullable String lossNoticeUrl;
+    @Option(
+            names = "--loss-notice-url",
+            paramLabel = "URL",
+            description = "The creative's lurl, which the exchange calls when the bid loses.")
+    private @Nullable String lossNoticeUrl;
 
-/** Returns a copy of {@code campaign} with the options applied. */
+    /** Returns a copy of {@code campaign} with the options applied. */
     ObjectNode applyOptions(ObjectNode campaign) throws IOException {
         ObjectNode patch = readFile();
         setField(patch, "name", "--name", name, text -> text);
@@ -160,6 +193,25 @@ private @Nullable String lossNoticeUrl;
         setField(targeting, "domains", "--domains", domains, CampaignFieldOptions::splitList);
         setField(targeting, "device_types", "--device-types", deviceTypes, CampaignFieldOptions::parseCodes);
         setField(targeting, "segments", "--segments", segments, CampaignFieldOptions::splitList);
+        setField(targeting, "excluded_domains", "--excluded-domains", excludedDomains, CampaignFieldOptions::splitList);
+        setField(
+                targeting,
+                "excluded_countries",
+                "--excluded-countries",
+                excludedCountries,
+                CampaignFieldOptions::splitList);
+        setField(
+                targeting,
+                "excluded_segments",
+                "--excluded-segments",
+                excludedSegments,
+                CampaignFieldOptions::splitList);
+        setField(
+                targeting,
+                "excluded_list_ids",
+                "--excluded-list-ids",
+                excludedListIds,
+                CampaignFieldOptions::splitList);
         ObjectNode creativePatch = createCreativePatch();
         if (creativeId != null || !creativePatch.isEmpty()) {
             selectCreative(
@@ -201,9 +253,9 @@ private @Nullable String lossNoticeUrl;
         setField(patch, "category_taxonomy", "--category-taxonomy", categoryTaxonomy, CampaignFieldOptions::parseCode);
         setField(patch, "attributes", "--attributes", attributes, CampaignFieldOptions::parseCodes);
         setField(patch, "win_notice_url", "--win-notice-url", winNoticeUrl, text -> text);
-setField(patch, "billing_notice_url", "--billing-notice-url", billingNoticeUrl, text -> text);
-setField(patch, "loss_notice_url", "--loss-notice-url", lossNoticeUrl, text -> text);
-setField(patch, "language", "--language", language, text -> text);
+        setField(patch, "billing_notice_url", "--billing-notice-url", billingNoticeUrl, text -> text);
+        setField(patch, "loss_notice_url", "--loss-notice-url", lossNoticeUrl, text -> text);
+        setField(patch, "language", "--language", language, text -> text);
         setField(patch, "app_bundle", "--app-bundle", appBundle, text -> text);
         setField(patch, "mime_types", "--mime-types", mimeTypes, CampaignFieldOptions::splitList);
         setField(patch, "api_frameworks", "--api-frameworks", apiFrameworks, CampaignFieldOptions::parseCodes);

@@ -100,7 +100,9 @@ final class CampaignQueryCommands {
                     entry.path("version"),
                     entry.path("time").asText(),
                     entry.path("token_name").asText(),
-                    entry.path("campaign_id").asText(),
+                    entry.has("list_id")
+                            ? "list " + entry.path("list_id").asText()
+                            : entry.path("campaign_id").asText(),
                     entry.path("action").asText(),
                     CampaignText.formatChanges(entry));
             pages.readEntries(

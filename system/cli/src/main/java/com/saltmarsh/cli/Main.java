@@ -27,6 +27,7 @@ public final class Main {
         DemoCommand.class,
         ClusterCommand.class,
         CampaignCommand.class,
+        ListCommand.class,
         SpendCommand.class,
         ReceiptsCommand.class,
         LeaseCommand.class,

@@ -20,6 +20,7 @@ public final class CatalogFeed {
     private final Connection connection;
     private final CatalogDeltaCache deltaCache;
     private @Nullable CatalogRequest request;
+    private long appliedVersion;
     private long nextSendNanos;
     private boolean hasBacklog;
     private long backlogEndNanos;
@@ -38,6 +39,12 @@ public final class CatalogFeed {
 
     public void onRequest(CatalogRequest request) {
         this.request = request;
+        appliedVersion = request.completeVersion();
+    }
+
+    /** Returns a version up to which the follower has applied every entry. */
+    public long getAppliedVersion() {
+        return appliedVersion;
     }
 
     public boolean isFollowerCurrent(Catalog catalog) {

@@ -22,6 +22,10 @@ enum CsvColumn {
     DOMAINS(Parent.TARGETING, "domains", Type.TEXT_LIST),
     DEVICE_TYPES(Parent.TARGETING, "device_types", Type.DEVICE_TYPE_LIST),
     SEGMENTS(Parent.TARGETING, "segments", Type.TEXT_LIST),
+    EXCLUDED_DOMAINS(Parent.TARGETING, "excluded_domains", Type.TEXT_LIST),
+    EXCLUDED_COUNTRIES(Parent.TARGETING, "excluded_countries", Type.TEXT_LIST),
+    EXCLUDED_SEGMENTS(Parent.TARGETING, "excluded_segments", Type.TEXT_LIST),
+    EXCLUDED_LIST_IDS(Parent.TARGETING, "excluded_list_ids", Type.TEXT_LIST),
     CREATIVE_ID(Parent.CREATIVE, "id", Type.TEXT),
     FORMAT(Parent.CREATIVE, "format", Type.TEXT),
     WIDTH(Parent.CREATIVE, "width", Type.INTEGER),
@@ -37,9 +41,9 @@ enum CsvColumn {
     MIME_TYPES(Parent.CREATIVE, "mime_types", Type.TEXT_LIST),
     API_FRAMEWORKS(Parent.CREATIVE, "api_frameworks", Type.INTEGER_LIST),
     WIN_NOTICE_URL(Parent.CREATIVE, "win_notice_url", Type.TEXT),
-BILLING_NOTICE_URL(Parent.CREATIVE, "billing_notice_url", Type.TEXT),
-LOSS_NOTICE_URL(Parent.CREATIVE, "loss_notice_url", Type.TEXT),
-MARKUP(Parent.CREATIVE, "markup", Type.TEXT),
+    BILLING_NOTICE_URL(Parent.CREATIVE, "billing_notice_url", Type.TEXT),
+    LOSS_NOTICE_URL(Parent.CREATIVE, "loss_notice_url", Type.TEXT),
+    MARKUP(Parent.CREATIVE, "markup", Type.TEXT),
     VERSION(Parent.CAMPAIGN, ExportVersion.FIELD_NAME, Type.TEXT);
 
     /** The JSON object that has the field. */
@@ -88,6 +92,8 @@ MARKUP(Parent.CREATIVE, "markup", Type.TEXT),
                     case BUDGET_USD -> CampaignField.BUDGET;
                     case BID_CPM_USD, MAX_BID_CPM_USD -> CampaignField.PRICES;
                     case START_TIME, END_TIME -> CampaignField.SCHEDULE;
+                    case EXCLUDED_DOMAINS, EXCLUDED_COUNTRIES, EXCLUDED_SEGMENTS, EXCLUDED_LIST_IDS ->
+                        CampaignField.EXCLUSIONS;
                     default -> parent == Parent.CREATIVE ? CampaignField.CREATIVES : CampaignField.valueOf(name());
                 });
     }

@@ -1,5 +1,7 @@
 package com.saltmarsh.admin.format;
 
+import static com.saltmarsh.campaign.CampaignValidator.HOST;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.campaign.Campaign;
@@ -17,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,23 +28,26 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SubmissionParser {
     private static final long MAX_UNCONFIRMED_PRICE_MICROS = Dollars.CPM.parseMicros("1000");
-    private static final Pattern HOST = Pattern.compile("\\w[\\w-]*+(\\.[\\w-]++)*+");
 
     private record SuspectValue(Object value, String rule) {}
 
     private final Function<String, @Nullable Campaign> findStoredCampaign;
     private final Predicate<SubmittedCampaign> isSkipped;
+    private final Predicate<String> hasList;
     private final boolean isHighPriceConfirmed;
 
+    /** Creates a parser for a cluster without lists. */
     public SubmissionParser(Function<String, @Nullable Campaign> findStoredCampaign, boolean isHighPriceConfirmed) {
-        this(findStoredCampaign, _ -> false, isHighPriceConfirmed);
+        this(findStoredCampaign, _ -> false, _ -> false, isHighPriceConfirmed);
     }
 
     /** {@code isSkipped} accepts the exported campaigns that will not be stored, and is called under this parser's lock. */
     public SubmissionParser(
             Function<String, @Nullable Campaign> findStoredCampaign,
+            Predicate<String> hasList,
             Predicate<SubmittedCampaign> isSkipped,
             boolean isHighPriceConfirmed) {
+        this.hasList = hasList;
         this.isSkipped = isSkipped;
         this.findStoredCampaign = findStoredCampaign;
         this.isHighPriceConfirmed = isHighPriceConfirmed;
@@ -113,6 +117,10 @@ public final class SubmissionParser {
         return findStoredCampaign.apply(id);
     }
 
+    private synchronized boolean isListId(String id) {
+        return hasList.test(id);
+    }
+
     private List<FieldError> checkNewValues(Campaign campaign) {
         Map<String, SuspectValue> suspectsByPath = findSuspectValues(campaign);
         Campaign storedCampaign = suspectsByPath.isEmpty() ? null : findCampaign(campaign.id());
@@ -141,6 +149,14 @@ public final class SubmissionParser {
                         "targeting.domains[" + index + "]",
                         new SuspectValue(
                                 domain, "must be a domain without a path, such as news.example, or an app bundle"));
+            }
+        }
+        List<String> listIds = campaign.targeting().exclusions().listIds();
+        for (int index = 0; index < Math.min(listIds.size(), CampaignValidator.MAX_EXCLUDED_LISTS); index++) {
+            if (!isListId(listIds.get(index))) {
+                suspectsByPath.put(
+                        "targeting.excluded_list_ids[" + index + "]",
+                        new SuspectValue(listIds.get(index), "must be the id of a list; create the list first"));
             }
         }
         for (int index = 0; index < campaign.creatives().size(); index++) {

@@ -99,7 +99,7 @@ final class WalletMetrics {
         reachableReplicas.set(log.listReachableReplicas().size());
         uncommittedBytes.set((double) log.getUncommittedBytes());
         appliedIndex.set((double) ledger.getAppliedIndex());
-        campaigns.set(ledger.getCampaigns().size());
+        campaigns.set(ledger.getCampaigns().getCatalog().getCampaignCount());
 
         Collection<CellLease> cellLeases = ledger.getLeaseTable().getLeases();
         for (LeaseState state : List.of(LeaseState.OPEN, LeaseState.FENCED, LeaseState.IN_DOUBT)) {

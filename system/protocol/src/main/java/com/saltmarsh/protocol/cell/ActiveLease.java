@@ -34,6 +34,7 @@ final class ActiveLease {
     private final Catalog catalog;
     private final GrantRequester grants;
     private final SupersededEntries supersededEntries;
+    private final ExclusionBarrier exclusionBarrier;
     private final @Nullable EmbeddedBidder embeddedBidder;
     private CellPhase phase = CellPhase.SERVING;
     /** The wallet's catalog version when the lease began. No bidder gets requests with an older catalog. */
@@ -64,6 +65,7 @@ final class ActiveLease {
         reporter =
                 new SpendReporter(id, config, clock, link, wallet, unusedGrants, limiter, log, streams, witnessTable);
         supersededEntries = new SupersededEntries(ticker);
+        exclusionBarrier = new ExclusionBarrier(streams, catalog.getVersion());
         var selector = new CandidateSelector(wallet, supersededEntries);
         funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
         grants = new GrantRequester(id, funder, selector, limiter, link, clock, config);
@@ -163,6 +165,7 @@ final class ActiveLease {
 
     void putCampaign(CatalogEntry entry) {
         CellAccount account = wallet.findAccount(entry.campaignIndex());
+        exclusionBarrier.onEntry(entry, /* isNew= */ account == null);
         if (account != null) {
             supersededEntries.supersedeEntry(account, entry);
         }
@@ -188,7 +191,8 @@ final class ActiveLease {
                         ticked, router.getSwitchCostNanos(), pipeline::tryAbandonWitnesses, nowNanos));
         log.requestSync(ticked);
         pipeline.sendResponses();
-        long confirmedVersion = pipeline.deliveries.confirmCatalogVersion(catalog.getVersion());
+        long confirmedVersion =
+                pipeline.deliveries.confirmCatalogVersion(exclusionBarrier.findBoundVersion(catalog.getVersion()));
         if (ticked) {
             streamTable.endInactiveStreams(config.timeouts().streamTimeout(), nowNanos);
             witnessTable.checkWitnesses();
@@ -204,7 +208,9 @@ final class ActiveLease {
         // The responses and the ended streams may have caused retries.
         delayNanos = Math.min(delayNanos, router.sendBatchesIfDue(nowNanos));
         delayNanos = Math.min(
-                delayNanos, streamTable.sendUpdates(catalog, catalog.getVersion() >= requiredCatalogVersion, nowNanos));
+                delayNanos,
+                streamTable.sendUpdates(
+                        catalog, exclusionBarrier, catalog.getVersion() >= requiredCatalogVersion, nowNanos));
         witnessTable.setNeedsEmbeddedStream(
                 embeddedBidder != null && isServing() && streamTable.findEmbeddedStream() == null);
         CellPhase reportedPhase = warmingUp && isServing() ? CellPhase.WARMING_UP : phase;

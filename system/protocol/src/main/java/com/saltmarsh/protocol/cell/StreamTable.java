@@ -169,7 +169,7 @@ final class StreamTable {
     }
 
     /** Sends catalog deltas and due updates, and returns the delay until the next update. */
-    long sendUpdates(Catalog catalog, boolean catalogLoaded, long nowNanos) {
+    long sendUpdates(Catalog catalog, ExclusionBarrier exclusionBarrier, boolean catalogLoaded, long nowNanos) {
         long delayNanos = Long.MAX_VALUE;
         if (pipeline.getInFlightCount() > 0) {
             busyUntilNanos = ticker.getRunningNanos() + BUSY_PERIOD_NANOS;
@@ -192,7 +192,8 @@ final class StreamTable {
             if (stream.state == BidderStream.State.LOADING
                     && catalogLoaded
                     && stream.chain.permitsBids()
-                    && feed.isFollowerCurrent(catalog)) {
+                    && feed.isFollowerCurrent(catalog)
+                    && exclusionBarrier.admitsBidder(feed)) {
                 stream.state = BidderStream.State.READY;
                 stream.send(new StreamReady());
             }

@@ -21,7 +21,8 @@ public enum CampaignField {
     DEVICE_TYPES,
     SEGMENTS,
     CREATIVES,
-    NAME;
+    NAME,
+    EXCLUSIONS;
 
     /** Returns the field's bit in a stored set of fields. */
     int getMask() {
@@ -65,6 +66,7 @@ public enum CampaignField {
             case SEGMENTS -> campaign.targeting().segments();
             case CREATIVES -> campaign.creatives();
             case NAME -> campaign.name();
+            case EXCLUSIONS -> campaign.targeting().exclusions();
         };
     }
 
@@ -91,7 +93,8 @@ public enum CampaignField {
                         source.apply(COUNTRIES).targeting().countries(),
                         source.apply(DOMAINS).targeting().domains(),
                         source.apply(DEVICE_TYPES).targeting().deviceTypes(),
-                        source.apply(SEGMENTS).targeting().segments()),
+                        source.apply(SEGMENTS).targeting().segments(),
+                        source.apply(EXCLUSIONS).targeting().exclusions()),
                 source.apply(CREATIVES).creatives(),
                 source.apply(SEAT).seat(),
                 source.apply(PRICES).isPriceAtMaximum(),

@@ -5,6 +5,10 @@ import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.campaign.CampaignPart;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.EncodedCampaign;
+import com.saltmarsh.campaign.ExclusionList;
+import com.saltmarsh.campaign.ExclusionSet;
+import com.saltmarsh.campaign.ListCodec;
+import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
 import java.time.Instant;
@@ -13,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A campaign without its budget, in the form that nodes store and forward.
@@ -53,6 +58,49 @@ public record CampaignDefinition(
                 campaign.status() == Campaign.Status.PAUSED ? 0 : endMillis,
                 encodeMatchingBytes(campaign),
                 markup.toByteArray());
+    }
+
+    /** The values take the role of markup, which bidders do not get. */
+    public static CampaignDefinition ofList(ExclusionList list) {
+        var values = new WireWriter();
+        values.writeList(list.values(), (value, output) -> output.writeString(value));
+        byte[] setBytes = ListCodec.encodeSet(list.id(), ExclusionSet.of(list.type(), list.values()));
+        return new CampaignDefinition(ListCodec.toEntryId(list.id()), 1, 1, 0, setBytes, values.toByteArray());
+    }
+
+    public static CampaignDefinition ofDeletedList(String listId) {
+        return new CampaignDefinition(
+                ListCodec.toEntryId(listId), 1, 1, 0, ListCodec.encodeSet(listId, null), new byte[0]);
+    }
+
+    /** Returns whether this is a shared list, or a deleted one, instead of a campaign. See {@link ListCodec}. */
+    public boolean isList() {
+        return ListCodec.isListEntryId(id);
+    }
+
+    /** Bidders lack the values, so they cannot call this. */
+    public boolean isDeletedList() {
+        return isList() && markupBytes.length == 0;
+    }
+
+    /** Returns null for a deleted list. */
+    public @Nullable ExclusionList toList() {
+        ExclusionSet set = ListCodec.decodeSet(matchingBytes);
+        return set == null
+                ? null
+                : new ExclusionList(
+                        ListCodec.toListId(id),
+                        set.getType(),
+                        new WireReader(markupBytes).readList(WireReader::readString));
+    }
+
+    /** Returns whether a change to this definition may add an exclusion. An unreadable campaign does not bid. */
+    public boolean hasExclusions() {
+        try {
+            return isList() || CampaignCodec.hasExclusions(matchingBytes);
+        } catch (WireFormatException _) {
+            return false;
+        }
     }
 
     /** Decodes the whole campaign, markup included. */

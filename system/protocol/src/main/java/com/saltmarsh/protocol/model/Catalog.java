@@ -37,6 +37,8 @@ public final class Catalog implements Writable {
     /** For each part of each campaign, a revision since which it has not changed. A snapshot does not store it. */
     private LongColumn partRevisions = new LongColumn();
 
+    private PagedList<Integer> listIndexes = new PagedList<>();
+
     private long version;
     private long ledgerVersion;
 
@@ -55,6 +57,15 @@ public final class Catalog implements Writable {
 
     public int size() {
         return entries.size();
+    }
+
+    /** Returns the indexes of the entries that are shared lists, deleted ones included. */
+    public List<Integer> getListIndexes() {
+        return listIndexes;
+    }
+
+    public int getCampaignCount() {
+        return size() - listIndexes.size();
     }
 
     /** Returns the entry, whose revision is 0 if this follower has not copied it yet. */
@@ -96,6 +107,9 @@ public final class Catalog implements Writable {
             entries.add(ABSENT);
         }
         CatalogEntry previous = entries.set(entry.campaignIndex(), entry);
+        if (previous.revision() == 0 && entry.definition().isList()) {
+            listIndexes.add(entry.campaignIndex());
+        }
         if (entriesByRevision != null) {
             entriesByRevision.remove(previous.revision());
             entriesByRevision.put(entry.revision(), entry);
@@ -136,6 +150,7 @@ public final class Catalog implements Writable {
     public Catalog copy() {
         var copy = new Catalog();
         copy.entries = PagedList.copyOf(entries);
+        copy.listIndexes = PagedList.copyOf(listIndexes);
         copy.entriesByRevision = null;
         copy.partRevisions = partRevisions.copy();
         copy.version = version;

@@ -80,7 +80,7 @@ public record Reconciliation(
                             + pruned.presumedMicros().get(index));
         }
         return new Reconciliation(
-                campaigns.size(),
+                campaigns.getCatalog().getCampaignCount(),
                 totals.receiptCount,
                 spentMicros,
                 receiptMicros,

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -102,6 +103,33 @@ public final class AdminClient implements AutoCloseable {
     /** Sends a write without a body, which fails unless its target still has {@code version}. */
     public JsonNode sendConditional(String method, String target, String version) throws IOException {
         return readJson(sendRequest(method, target, Map.of("If-Match", '"' + version + '"'), BodyPublishers.noBody()));
+    }
+
+    /** Creates {@code target}, or replaces the version that it has now. */
+    public JsonNode replaceResource(String target, Object body) throws IOException {
+        Map<String, String> headers = new HashMap<>(Map.of("Content-Type", "application/json"));
+        try {
+            headers.put("If-Match", fetchEntityTag(target));
+        } catch (AdminApiException exception) {
+            if (exception.getStatus() != 404) {
+                throw exception;
+            }
+            headers.put("If-None-Match", "*");
+        }
+        return readJson(sendRequest(
+                "PUT", target, headers, BodyPublishers.ofByteArray(ApiJson.MAPPER.writeValueAsBytes(body))));
+    }
+
+    /** Deletes the version that {@code target} has now. */
+    public JsonNode deleteResource(String target) throws IOException {
+        return readJson(
+                sendRequest("DELETE", target, Map.of("If-Match", fetchEntityTag(target)), BodyPublishers.noBody()));
+    }
+
+    private String fetchEntityTag(String target) throws IOException {
+        HttpResponse<InputStream> response = sendRequest("GET", target, Map.of(), BodyPublishers.noBody());
+        var _ = readJson(response);
+        return response.headers().firstValue("ETag").orElseThrow();
     }
 
     /** Returns the version that a write names to show that it follows every campaign write so far. */
