@@ -1034,11 +1034,38 @@ components:
     Creative:
       type: object
       additionalProperties: false
-      description: A banner needs width and height. A video needs duration_seconds and mime_type.
-      required: [id, markup]
+      description: A banner needs width and height. A video needs duration_seconds and mime_type. Both need markup. A native creative needs native instead.
+      required: [id]
       properties:
         id: {$ref: "#/components/schemas/Id", description: "The crid of its bids, which exchanges need to be unique across campaigns"}
-        format: {enum: [banner, video], default: banner}
+        format: {enum: [banner, video, native], default: banner}
+        native:
+          type: object
+          required: [link_url]
+          properties:
+            title: {type: string, maxLength: 1024}
+            link_url: {$ref: "#/components/schemas/Url"}
+            images:
+              type: array
+              maxItems: 16
+              items:
+                type: object
+                required: [url, width, height]
+                properties:
+                  type: {type: integer, minimum: 1, default: 3, description: "1 is an icon, and 3 a main image"}
+                  url: {$ref: "#/components/schemas/Url"}
+                  width: {type: integer, minimum: 1}
+                  height: {type: integer, minimum: 1}
+                  mime_type: {type: string}
+            data:
+              type: array
+              maxItems: 16
+              items:
+                type: object
+                required: [type, value]
+                properties:
+                  type: {type: integer, minimum: 1, description: "An OpenRTB Native data type, such as 1 for the sponsor and 2 for a description"}
+                  value: {type: string, maxLength: 1024}
         width: {type: integer}
         height: {type: integer}
         duration_seconds: {type: integer}

@@ -115,7 +115,7 @@ export function CampaignListPage({ query, isAdmin }) {
     search: query.get("search") ?? "",
     advertiser_id: query.get("advertiser_id") ?? "",
     state: query.get("state") ?? "",
-excluded_list_id: query.get("excluded_list_id") ?? "",
+    excluded_list_id: query.get("excluded_list_id") ?? "",
   };
   const sort = query.get("sort") ?? DEFAULT_SORT;
   const pageTokens = query.get("pages")?.split(".") ?? [];

@@ -26,7 +26,7 @@ export function getCampaignLink(id) {
 
 /** @param {string} id @returns {string} */
 export function getListLink(id) {
-return `#/lists/${encodeURIComponent(id)}`;
+  return `#/lists/${encodeURIComponent(id)}`;
 }
 
 /** @param {{label: string, tone: string}} props */

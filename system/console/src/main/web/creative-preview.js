@@ -35,11 +35,26 @@ function BannerPreview({ creative: { markup = "", width = MAX_WIDTH, height = MA
     <figcaption class="note">${width} × ${height}. The preview runs no script and loads no remote image.</figcaption>`;
 }
 
+/** Shows the texts in one possible layout. @param {{ad: NativeAd}} props */
+function NativePreview({ ad: { title, images = [], data = [] } }) {
+  const findText = (/** @type {number} */ type) => data.find((entry) => entry.type === type)?.value;
+  const image = images.find(({ type }) => type === 3);
+  return html`
+    <div class="preview-frame native-preview">
+      ${image && html`<div class="note">Image, ${image.width} × ${image.height}</div>`}
+      <strong>${title}</strong>
+      <span>${findText(2)}</span>
+      <span class="note">${[findText(1), findText(12)].filter(Boolean).join(" · ")}</span>
+    </div>
+    <figcaption class="note">Each publisher has its own layout. The preview loads no image.</figcaption>`;
+}
+
 /** @param {{creative: Creative}} props */
 export function CreativePreview({ creative }) {
   return html`
     <figure class="preview">
       ${creative.format === "banner" && html`<${BannerPreview} creative=${creative} />`}
+      ${creative.format === "native" && html`<${NativePreview} ad=${creative.native ?? {}} />`}
       ${creative.format === "video" && html`<figcaption class="note">A video has no preview, because that would load its media.</figcaption>`}
     </figure>`;
 }

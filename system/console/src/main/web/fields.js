@@ -105,6 +105,59 @@ const DEVICES = {
   toDisplay: (value) => /** @type {number[]} */ (value).map((code) => DEVICE_TYPES[code - 1] ?? code).join(", "),
 };
 
+/** The names of OpenRTB Native's asset types, from code 1. */
+const IMAGE_TYPES = ["icon", "logo", "main"];
+const DATA_TYPES = "sponsored desc rating likes downloads price saleprice phone address desc2 displayurl ctatext".split(
+  " ",
+);
+
+/**
+ * A list of native assets with one on each line, which starts with the name or code of its type.
+ * @param {string[]} typeNames @param {RegExp} syntax @param {string} example
+ * @param {(asset: JsonObject) => string} formatRest @param {(groups: string[]) => JsonObject} parseRest
+ * @returns {FieldType}
+ */
+function createAssetType(typeNames, syntax, example, formatRest, parseRest) {
+  /** @param {string} line @returns {JsonObject} */
+  function parseLine(line) {
+    const [, name = "", ...groups] = syntax.exec(line.trim()) ?? [];
+    const type = typeNames.indexOf(name) + 1 || Number(name);
+    if (!type) {
+      throw new RangeError(
+        `"${line}" must have the form "${example}". The types are ${typeNames.join(", ")}, or a number.`,
+      );
+    }
+    return { type, ...parseRest(groups) };
+  }
+  return {
+    inputType: "textarea",
+    toInput: (value) =>
+      /** @type {JsonObject[]} */ (value)
+        .map((asset) => `${typeNames[Number(asset.type) - 1] ?? asset.type}${formatRest(asset)}`)
+        .join("\n"),
+    parseInput: (text) =>
+      text
+        .split("\n")
+        .filter((line) => line.trim())
+        .map(parseLine),
+  };
+}
+
+const NATIVE_IMAGES = createAssetType(
+  IMAGE_TYPES,
+  /^(\w+)\s+(\d+)x(\d+)\s+(\S+)(?:\s+(\S+))?$/,
+  "main 1200x627 https://cdn.example/ad.jpg",
+  ({ width, height, url, mime_type }) => ` ${width}x${height} ${url} ${mime_type ?? ""}`.trimEnd(),
+  ([width, height, url, mime_type]) => ({ url, width: Number(width), height: Number(height), mime_type }),
+);
+const NATIVE_DATA = createAssetType(
+  DATA_TYPES,
+  /^(\w+):\s*(.+)$/,
+  "sponsored: Acme",
+  ({ value }) => `: ${value}`,
+  ([value]) => ({ value }),
+);
+
 /** @type {{title: string, note?: string, fields: Field[]}[]} */
 export const CAMPAIGN_SECTIONS = [
   {
@@ -165,18 +218,30 @@ export const CAMPAIGN_SECTIONS = [
       { path: "targeting.domains", label: "Domains and apps", type: LONG_LIST },
       { path: "targeting.segments", label: "Segments", type: LONG_LIST },
       { path: "targeting.deal_ids", label: "Deals", type: LONG_LIST },
-],
-},
-{
-title: "Exclusions",
-note: "A request that does not state the value is excluded too.",
-fields: [
-{ path: "targeting.excluded_list_ids", label: "Excluded lists", type: LIST, columnCount: 6, help: "The ids of shared lists." },
-{ path: "targeting.excluded_countries", label: "Excluded countries", type: LIST, columnCount: 6 },
-{ path: "targeting.excluded_domains", label: "Excluded domains", type: LONG_LIST, columnCount: 6, help: "A domain covers its subdomains." },
-{ path: "targeting.excluded_segments", label: "Excluded segments", type: LONG_LIST, columnCount: 6 },
-],
-},
+    ],
+  },
+  {
+    title: "Exclusions",
+    note: "A request that does not state the value is excluded too.",
+    fields: [
+      {
+        path: "targeting.excluded_list_ids",
+        label: "Excluded lists",
+        type: LIST,
+        columnCount: 6,
+        help: "The ids of shared lists.",
+      },
+      { path: "targeting.excluded_countries", label: "Excluded countries", type: LIST, columnCount: 6 },
+      {
+        path: "targeting.excluded_domains",
+        label: "Excluded domains",
+        type: LONG_LIST,
+        columnCount: 6,
+        help: "A domain covers its subdomains.",
+      },
+      { path: "targeting.excluded_segments", label: "Excluded segments", type: LONG_LIST, columnCount: 6 },
+    ],
+  },
 ];
 
 /** @type {Field[]} */
@@ -189,12 +254,30 @@ export const CREATIVE_FIELDS = [
     columnCount: 6,
     help: "Exchanges need it to be unique across campaigns.",
   },
-  { path: "format", label: "Format", type: { ...TEXT, choices: ["banner", "video"] }, columnCount: 2 },
+  { path: "format", label: "Format", type: { ...TEXT, choices: ["banner", "video", "native"] }, columnCount: 2 },
   { path: "width", label: "Width", type: INTEGER, isRequired: true, columnCount: 2, formats: ["banner"] },
   { path: "height", label: "Height", type: INTEGER, isRequired: true, columnCount: 2, formats: ["banner"] },
   { path: "duration_seconds", label: "Seconds", type: INTEGER, isRequired: true, columnCount: 2, formats: ["video"] },
   { path: "mime_type", label: "MIME type", type: TEXT, isRequired: true, columnCount: 2, formats: ["video"] },
-  { path: "markup", label: "Markup", type: MARKUP, isRequired: true, columnCount: 12 },
+  { path: "markup", label: "Markup", type: MARKUP, isRequired: true, columnCount: 12, formats: ["banner", "video"] },
+  { path: "native.title", label: "Title", type: TEXT, columnCount: 6, formats: ["native"] },
+  { path: "native.link_url", label: "Link URL", type: TEXT, isRequired: true, columnCount: 6, formats: ["native"] },
+  {
+    path: "native.images",
+    label: "Images",
+    type: NATIVE_IMAGES,
+    columnCount: 6,
+    formats: ["native"],
+    help: "One per line: icon or main, WIDTHxHEIGHT, the URL, and optionally the MIME type.",
+  },
+  {
+    path: "native.data",
+    label: "Texts",
+    type: NATIVE_DATA,
+    columnCount: 6,
+    formats: ["native"],
+    help: "One per line, such as sponsored: Acme. Others are desc, ctatext, price and rating.",
+  },
   {
     path: "advertiser_domain",
     label: "Advertiser domain",
@@ -207,9 +290,9 @@ export const CREATIVE_FIELDS = [
 
 /** The fields that most creatives leave empty. @type {Field[]} */
 export const ADVANCED_CREATIVE_FIELDS = [
-{ path: "win_notice_url", label: "Win notice URL", type: TEXT, help: "Notices do not change what is charged." },
-{ path: "billing_notice_url", label: "Billing notice URL", type: TEXT },
-{ path: "loss_notice_url", label: "Loss notice URL", type: TEXT },
+  { path: "win_notice_url", label: "Win notice URL", type: TEXT, help: "Notices do not change what is charged." },
+  { path: "billing_notice_url", label: "Billing notice URL", type: TEXT },
+  { path: "loss_notice_url", label: "Loss notice URL", type: TEXT },
   { path: "language", label: "Language", type: TEXT },
   { path: "app_bundle", label: "Advertised app", type: TEXT },
   { path: "mime_types", label: "Loaded MIME types", type: LIST },
@@ -220,10 +303,10 @@ export const ADVANCED_CREATIVE_FIELDS = [
 
 /** The fields of a shared list's audit entries. @type {Field[]} */
 const LIST_CHANGE_FIELDS = [
-{ path: "type", label: "Type", type: TEXT },
-{ path: "value_count", label: "Values", type: INTEGER },
-{ path: "added_values", label: "Added", type: LIST },
-{ path: "removed_values", label: "Removed", type: LIST },
+  { path: "type", label: "Type", type: TEXT },
+  { path: "value_count", label: "Values", type: INTEGER },
+  { path: "added_values", label: "Added", type: LIST },
+  { path: "removed_values", label: "Removed", type: LIST },
 ];
 
 export const CAMPAIGN_FIELDS = CAMPAIGN_SECTIONS.flatMap(({ fields }) => fields);
@@ -259,7 +342,9 @@ export function isEmpty(value) {
  */
 export function describeValue(path, value) {
   const [, index, memberPath] = /^creatives\[(\d+)]\.?(.*)$/.exec(path) ?? [];
-  const field = (index ? ALL_CREATIVE_FIELDS : [...CAMPAIGN_FIELDS, ...LIST_CHANGE_FIELDS]).find((field) => field.path === (memberPath ?? path));
+  const field = (index ? ALL_CREATIVE_FIELDS : [...CAMPAIGN_FIELDS, ...LIST_CHANGE_FIELDS]).find(
+    (field) => field.path === (memberPath ?? path),
+  );
   const name = field?.label ?? memberPath ?? path;
   const formatValue = field?.type.toDisplay ?? field?.type.toInput ?? formatJson;
   return {

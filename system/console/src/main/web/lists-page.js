@@ -31,12 +31,18 @@ function subtractValues(values, otherValues) {
 /** @param {string[]} values @returns {string} */
 function summarizeValues(values) {
   const hiddenCount = values.length - MAX_SHOWN_VALUE_COUNT;
-  return (values.slice(0, MAX_SHOWN_VALUE_COUNT).join(", ") || "nothing") + (hiddenCount > 0 ? ` and ${formatCount(hiddenCount)} more` : "");
+  return (
+    (values.slice(0, MAX_SHOWN_VALUE_COUNT).join(", ") || "nothing") +
+    (hiddenCount > 0 ? ` and ${formatCount(hiddenCount)} more` : "")
+  );
 }
 
 /** @param {{isAdmin: boolean}} props */
 export function ListsPage({ isAdmin }) {
-  const resource = useResource("lists", (signal) => /** @type {Promise<{lists: ListSummary[]}>} */ (fetchJson("lists", { signal })));
+  const resource = useResource(
+    "lists",
+    (signal) => /** @type {Promise<{lists: ListSummary[]}>} */ (fetchJson("lists", { signal })),
+  );
   const lists = resource.data?.lists;
   const table = html`
     <table class="table table-hover">
@@ -70,14 +76,24 @@ function ListForm({ list: original, entityTag, isAdmin }) {
   const [text, setText] = useState(() => original.values.join("\n"));
   const [saved, setSaved] = useState(/** @type {VersionedList | null} */ (null));
   const action = useAction();
-  const values = text.split("\n").map((line) => line.trim()).filter(Boolean);
+  const values = text
+    .split("\n")
+    .map((line) => line.trim())
+    .filter(Boolean);
 
   /** @param {string} method @param {string} expectedTag @param {string[]} [newValues] */
   const writeList = (method, expectedTag, newValues) =>
     action.run(async () => {
-      const headers = { "Content-Type": "application/json", ...(expectedTag ? { "If-Match": expectedTag } : { "If-None-Match": "*" }) };
+      const headers = {
+        "Content-Type": "application/json",
+        ...(expectedTag ? { "If-Match": expectedTag } : { "If-None-Match": "*" }),
+      };
       try {
-        await sendRequest(getListPath(id), { method, headers, body: newValues && JSON.stringify({ type, values: newValues }) });
+        await sendRequest(getListPath(id), {
+          method,
+          headers,
+          body: newValues && JSON.stringify({ type, values: newValues }),
+        });
         location.hash = "#/lists";
       } catch (error) {
         if (!(newValues && expectedTag && error instanceof ApiError && error.status === 412)) {
@@ -97,7 +113,10 @@ function ListForm({ list: original, entityTag, isAdmin }) {
   function renderConflict({ list, entityTag: savedTag }) {
     const describeChange = (/** @type {string[]} */ changed) =>
       `added ${summarizeValues(subtractValues(changed, original.values))}; removed ${summarizeValues(subtractValues(original.values, changed))}.`;
-    const merged = new Set([...subtractValues(list.values, subtractValues(original.values, values)), ...subtractValues(values, original.values)]);
+    const merged = new Set([
+      ...subtractValues(list.values, subtractValues(original.values, values)),
+      ...subtractValues(values, original.values),
+    ]);
     return html`
       <div class="alert alert-warning" role="alert">
         <strong>This list was saved while you edited it.</strong>
@@ -146,7 +165,9 @@ function ListForm({ list: original, entityTag, isAdmin }) {
 
 /** Without `id`, it creates a list. @param {{id?: string, isAdmin: boolean}} props */
 export function ListEditPage({ id, isAdmin }) {
-  const stored = useResource("list", async (signal) => (id ? fetchList(id, signal) : { list: { id: "", type: "domains", values: [] }, entityTag: "" }));
+  const stored = useResource("list", async (signal) =>
+    id ? fetchList(id, signal) : { list: { id: "", type: "domains", values: [] }, entityTag: "" },
+  );
   return html`
     <${PageHeader} title=${id ?? "New list"} parent=${["Exclusion lists", "#/lists"]} />
     ${stored.data ? html`<${ListForm} ...${stored.data} isAdmin=${isAdmin} />` : html`<${Placeholder} resource=${stored} />`}`;

@@ -17,7 +17,7 @@ import { ManualPage } from "./manual-page.js";
 const SECTIONS = [
   { name: "campaigns", label: "Campaigns" },
   { name: "lists", label: "Exclusion lists" },
-{ name: "import", label: "Import", needsAdmin: true },
+  { name: "import", label: "Import", needsAdmin: true },
   { name: "audit", label: "Audit log" },
   { name: "cluster", label: "Cluster" },
   { name: "manual", label: "Runbook" },
@@ -49,12 +49,12 @@ function selectPage({ segments: [section, id, action], query }, isAdmin) {
     return h(ImportPage, {});
   }
   if (section === "lists" && !id) {
-return h(ListsPage, { isAdmin });
-}
-if (section === "lists" || (isAdmin && section === "new-list")) {
-return h(ListEditPage, { id, isAdmin });
-}
-if (section === "audit") {
+    return h(ListsPage, { isAdmin });
+  }
+  if (section === "lists" || (isAdmin && section === "new-list")) {
+    return h(ListEditPage, { id, isAdmin });
+  }
+  if (section === "audit") {
     return h(AuditLogPage, {});
   }
   if (section === "cluster") {

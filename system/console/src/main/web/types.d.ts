@@ -15,7 +15,12 @@ type CampaignSummary = {
   start_time?: string;
   end_time?: string;
 };
-type Creative = { id: string; format: string; width?: number; height?: number; markup?: string };
+type Creative = { id: string; format: string; width?: number; height?: number; markup?: string; native?: NativeAd };
+type NativeAd = {
+  title?: string;
+  images?: { type: number; width: number; height: number }[];
+  data?: { type: number; value: string }[];
+};
 type Campaign = CampaignSummary & { targeting: JsonObject; creatives: Creative[] };
 type VersionedCampaign = { body: Campaign; entityTag: string };
 type CampaignState = "active" | "not_started" | "exhausted" | "paused" | "ended";

@@ -28,9 +28,7 @@ describe("console", () => {
   describe("on a healthy cluster", { concurrency: 3 }, () => {
     it("shows spend, the chart, the explanation and goodput", async (test) => {
       await fixture.putCampaign(createCampaign("spender", { bid_price_micros: 250_000 }));
-      while ((await fixture.requestBid("spender.example")).status !== 200) {
-        // A campaign bids within 2 s of its creation.
-      }
+      await fixture.waitForBid("spender.example");
       const page = await fixture.openPage(test, "campaigns/spender");
       await waitForStatistic(page, "Spent", "$0.25");
       await waitForText(page, "5.0% of the $5.00 budget spent");
@@ -219,8 +217,13 @@ describe("console", () => {
       await clickButton(page, "Save list");
       await page.getByRole("link", { name: "unsafe" }).click();
       await page.getByLabel("Values").fill("b.example\nmine.example");
-      await fixture.callApi("PUT", "lists/unsafe", { type: "domains", values: ["a.example", "b.example", "theirs.example"] });
-      await fixture.putCampaign(createCampaign("careful", { targeting: { domains: ["careful.example"], excluded_list_ids: ["unsafe"] } }));
+      await fixture.callApi("PUT", "lists/unsafe", {
+        type: "domains",
+        values: ["a.example", "b.example", "theirs.example"],
+      });
+      await fixture.putCampaign(
+        createCampaign("careful", { targeting: { domains: ["careful.example"], excluded_list_ids: ["unsafe"] } }),
+      );
       await clickButton(page, "Save list");
       await waitForText(page, "The saved version added theirs.example");
       await clickButton(page, "Merge and save");
@@ -229,6 +232,28 @@ describe("console", () => {
       page.on("dialog", (dialog) => dialog.accept());
       await clickButton(page, "Delete");
       await waitForText(page, "remove it there first");
+    });
+
+    it("turns a banner into a native creative that bids", async (test) => {
+      await fixture.putCampaign(createCampaign("native"));
+      const page = await fixture.openPage(test, "campaigns/native/edit");
+      await page.getByLabel("Format").selectOption("native");
+      await page.getByLabel("Link URL").fill("https://acme.example/");
+      await page.getByLabel("Images").fill("main 1200x627 https://cdn.example/a.jpg");
+      await page.getByLabel("Texts").fill("sponsored: Acme: the store");
+      await clickButton(page, "Save changes");
+      await waitForHeading(page, "native");
+      const request = JSON.stringify({
+        assets: [
+          { id: 5, required: 1, data: { type: 1 } },
+          { id: 6, img: { wmin: 600 } },
+        ],
+      });
+      const bid = await fixture.waitForBid("native.example", { native: { request } });
+      assert.deepEqual(JSON.parse(bid.adm).assets, [
+        { id: 5, data: { type: 1, value: "Acme: the store" } },
+        { id: 6, img: { type: 3, url: "https://cdn.example/a.jpg", w: 1200, h: 627 } },
+      ]);
     });
 
     it("serves no other resource of the jar", async () => {

@@ -49,6 +49,14 @@ export async function startFixture() {
     return text;
   }
 
+  function requestBid(domain, media = { banner: { w: 300, h: 250 } }) {
+    return fetch(`${getNode("gateway").http_url}/openrtb2/bid`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${manifest.bid_token}`, "Content-Type": "application/json" },
+      body: JSON.stringify({ id: "r", imp: [{ id: "1", ...media }], site: { domain } }),
+    });
+  }
+
   /** Opens a page, which fails its test with any uncaught error or violation of the console's security policy. */
   async function openPage(test, route, token = manifest.admin_token) {
     const page = await browser.newPage({ viewport: { width: 1400, height: 900 } });
@@ -78,12 +86,16 @@ export async function startFixture() {
     consoleUrl,
     getCampaign: async (id) => JSON.parse(await callApi("GET", `campaigns/${encodeURIComponent(id)}`)),
     putCampaign: (campaign) => callApi("PUT", `campaigns/${encodeURIComponent(campaign.id)}?overwrite=true`, campaign),
-    requestBid: (domain) =>
-      fetch(`${getNode("gateway").http_url}/openrtb2/bid`, {
-        method: "POST",
-        headers: { Authorization: `Bearer ${manifest.bid_token}`, "Content-Type": "application/json" },
-        body: JSON.stringify({ id: "r", imp: [{ id: "1", banner: { w: 300, h: 250 } }], site: { domain } }),
-      }),
+    requestBid,
+    async waitForBid(domain, media) {
+      for (const deadline = Date.now() + 10_000; Date.now() < deadline;) {
+        const response = await requestBid(domain, media);
+        if (response.status === 200) {
+          return (await response.json()).seatbid[0].bid[0];
+        }
+      }
+      assert.fail(`no bid for domain=${domain}`);
+    },
     async stop() {
       await browser.close();
       await runCluster("down");

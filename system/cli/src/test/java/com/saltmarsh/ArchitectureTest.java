@@ -12,6 +12,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,7 +63,7 @@ class ArchitectureTest {
                                 "it.unimi.dsi.fastutil..",
                                 "org.jsoup..",
                                 "org.jspecify.."))
-                        .or(belongToAnyOf(IOException.class)))
+                        .or(belongToAnyOf(IOException.class, URLEncoder.class)))
                 .check(CLASSES);
     }
 

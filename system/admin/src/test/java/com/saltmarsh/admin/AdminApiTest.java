@@ -128,7 +128,8 @@ class AdminApiTest {
 
     @Test
     void allowsOnlyReadsWithReadOnlyToken() {
-admin.sendRequest("PUT", "/v1/lists/sale", "{\"type\": \"domains\", \"values\": []}").expectStatus(201);
+        admin.sendRequest("PUT", "/v1/lists/sale", "{\"type\": \"domains\", \"values\": []}")
+                .expectStatus(201);
         for (Router.Route route : router.getRoutes()) {
             reader.sendRequest(route.method(), route.pathTemplate().replaceAll("\\{\\w+}", "sale"), "")
                     .expectStatus(route.method().equals("GET") ? 200 : 403);

@@ -67,6 +67,22 @@ class ListApiTest extends AdminApiFixture {
     }
 
     @Test
+    void exportsAndImportsExclusionsNoticesAndNativeAdsAsCsv() {
+        putDomains("'a.example'").expectStatus(201);
+        JsonNode campaign = admin.sendRequest("PUT", "/v1/campaigns/new", """
+                {"id": "new", "advertiser_id": "a", "budget_micros": 1, "bid_price_micros": 1,
+                 "targeting": {"excluded_domains": ["b.example"], "excluded_countries": ["FR"],
+                               "excluded_segments": ["1,2"], "excluded_list_ids": ["unsafe"]},
+                 "creatives": [{"id": "n", "format": "native", "win_notice_url": "https://t.example/?a=1,2",
+                                "native": {"title": "=\\"x\\"", "link_url": "https://a.example"}}]}""").expectStatus(201);
+        String csv = admin.sendGet("/v1/campaigns:export?format=csv&search=new").getBody();
+        admin.importCampaigns("?overwrite=true", csv.replace("\"new\"", "\"copy\""), "text/csv")
+                .expectStatus(200);
+        assertThat(admin.getJson("/v1/campaigns/copy").toString())
+                .isEqualTo(campaign.toString().replace("\"new\"", "\"copy\""));
+    }
+
+    @Test
     void explainsExclusionByList() {
         putDomains("'" + DOMAIN + "'").expectStatus(201);
         importCsv("id,excluded_list_ids\nsale,unsafe\n").expectStatus(200);

@@ -150,7 +150,12 @@ final class CampaignEncoder {
             if (isVideo) {
                 Pods.appendKeys(creative, terms, creativeKeys);
             }
-            words.add(isVideo ? Terms.VIDEO : terms.hashBannerSize(creative.width(), creative.height()));
+            words.add(
+                    switch (creative.format()) {
+                        case BANNER -> terms.hashBannerSize(creative.width(), creative.height());
+                        case VIDEO -> Terms.VIDEO;
+                        case NATIVE -> Terms.NATIVE;
+                    });
             words.add(packInts(advertiserId, contentId));
             words.add(packInts(markups.acquire(markup.computeFingerprint(), markup), creativeKeys.size()));
         }

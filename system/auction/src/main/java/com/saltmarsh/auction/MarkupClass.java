@@ -6,9 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a creative needs from the page or player, apart from its size. Its rules have one result per impression. */
-sealed interface MarkupClass extends CreativeClass permits BannerClass, VideoClass {
+sealed interface MarkupClass extends CreativeClass permits BannerClass, NativeClass, VideoClass {
 
-    /** The properties that banners and videos have in common. */
+    /** The properties that all formats have in common. */
     record Common(boolean hasInsecureResource, TermList attributeTerms, TermList requiredApiTerms) {
         static Common of(Creative creative, Terms terms) {
             return new Common(
@@ -37,6 +37,7 @@ sealed interface MarkupClass extends CreativeClass permits BannerClass, VideoCla
     static MarkupClass of(Creative creative, Terms terms) {
         return switch (creative.format()) {
             case BANNER -> BannerClass.of(creative, terms);
+            case NATIVE -> NativeClass.of(creative, terms);
             case VIDEO -> VideoClass.of(creative, terms);
         };
     }

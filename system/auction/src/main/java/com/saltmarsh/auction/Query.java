@@ -47,6 +47,7 @@ final class Query {
     // The lists of the impression.
     final MediaTerms banner = new MediaTerms();
     final MediaTerms video = new MediaTerms();
+    final MediaTerms nativeMedia = new MediaTerms();
     final TermSet blockedBannerTypes = new TermSet(work);
     final TermSet requiredDurations = new TermSet(work);
     final TermSet protocols = new TermSet(work);
@@ -131,6 +132,9 @@ final class Query {
         }
         if (impression.video.isPresent) {
             loadVideo(impression.video);
+        }
+        if (impression.nativeRequest.getAssetCount() > 0) {
+            loadMedia(nativeMedia, impression.nativeRequest);
         }
         loadStrings(excludedCreativeIds, impression.excludedCreativeIds, Normalization.NONE);
         loadDeals(impression);
@@ -350,6 +354,9 @@ final class Query {
         }
         if (impression.video.isPresent) {
             formats.add(Terms.VIDEO);
+        }
+        if (impression.nativeRequest.getAssetCount() > 0) {
+            formats.add(Terms.NATIVE);
         }
     }
 

@@ -39,6 +39,7 @@ public enum Rule {
     SKIP("skip is 0, and the ad is skippable"),
     MIMES("mimes does not list the creative's MIME type"),
     API("api does not list a framework that the creative requires"),
+    NATIVE_ASSETS("the native creative lacks a required asset, or its asset has the wrong size or length"),
     BITRATE("no media file is between minbitrate and maxbitrate"),
     DELIVERY("delivery does not list the method of any media file"),
     PODDUR("the creative is longer than what remains of poddur"),

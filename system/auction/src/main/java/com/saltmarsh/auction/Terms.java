@@ -32,6 +32,9 @@ final class Terms {
     /** The {@link #FORMAT} term of every video. */
     static final long VIDEO = 2;
 
+    /** The {@link #FORMAT} term of every native creative. */
+    static final long NATIVE = 3;
+
     private static final long WWW_PREFIX = 'w' | ('w' << 8) | ('w' << 16) | ('.' << 24);
     private static final long SCHEME_SEPARATOR = ':' | ('/' << 8) | ('/' << 16);
     private static final long STORE_ID_PREFIX = 'i' | ('d' << 8);

@@ -50,7 +50,8 @@ public final class CampaignCodec {
                         creative.categories(),
                         creative.metadata(),
                         Version2MarkupAnalyzer.analyzeMarkup(creative.format(), creative.markup()),
-                        creative.noticeUrls()))
+                        creative.noticeUrls(),
+                        creative.nativeAd()))
                 .toList();
         return encode(campaign.withBudgetMicros(0).withCreatives(creatives), 2);
     }

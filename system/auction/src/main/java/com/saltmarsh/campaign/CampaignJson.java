@@ -46,6 +46,19 @@ public final class CampaignJson {
         }
     }
 
+    /** Parses a field that a cell or an option gives as JSON, or throws {@link IllegalArgumentException} with the broken rule. */
+    public static JsonNode parseObject(String json) {
+        try {
+            if (MAPPER.readTree(json) instanceof ObjectNode object) {
+                return object;
+            }
+            throw new IllegalArgumentException("must be a JSON object");
+        } catch (JsonProcessingException exception) {
+            throw new IllegalArgumentException(
+                    "must be a JSON object: " + JsonErrors.describeError(exception), exception);
+        }
+    }
+
     /** Also applies {@code extraRules}. The exception has the first error of every invalid field. */
     public static Campaign fromTree(
             JsonNode tree,
@@ -121,12 +134,13 @@ public final class CampaignJson {
     }
 
     private static Creative readCreative(JsonFields fields) {
-        fields.requireFields("id", "markup");
+        fields.requireFields("id");
         String id = fields.readString("id");
         Creative.Format format = fields.readEnum("format", Creative.Format.BANNER);
         switch (format) {
-            case BANNER -> fields.requireFields("width", "height");
-            case VIDEO -> fields.requireFields("duration_seconds", "mime_type");
+            case BANNER -> fields.requireFields("markup", "width", "height");
+            case VIDEO -> fields.requireFields("markup", "duration_seconds", "mime_type");
+            case NATIVE -> fields.requireFields("native");
         }
         return new Creative(
                         id,
@@ -142,7 +156,8 @@ public final class CampaignJson {
                 .withNoticeUrls(new NoticeUrls(
                         fields.readString("win_notice_url"),
                         fields.readString("billing_notice_url"),
-                        fields.readString("loss_notice_url")));
+                        fields.readString("loss_notice_url")))
+                .withNativeAd(fields.readObject("native", NativeAdJson::readAd, NativeAd.NONE));
     }
 
     private static CreativeMetadata readMetadata(JsonFields fields) {
@@ -182,7 +197,11 @@ public final class CampaignJson {
             tree.put("duration_seconds", creative.durationSeconds());
         }
         putOptionalString(tree, "mime_type", creative.mimeType());
-        tree.put("markup", creative.markup());
+        if (creative.format() == Creative.Format.NATIVE) {
+            NativeAdJson.writeAd(creative.nativeAd(), tree.putObject("native"));
+        } else {
+            tree.put("markup", creative.markup());
+        }
         putOptionalString(tree, "advertiser_domain", creative.advertiserDomain());
         creative.categories().forEach(tree.putArray("categories")::add);
         writeMetadata(creative.metadata(), tree);

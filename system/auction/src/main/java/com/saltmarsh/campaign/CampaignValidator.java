@@ -36,6 +36,8 @@ public final class CampaignValidator {
 
     private static final Pattern HTTP_URL = Pattern.compile("(?i)https?://(?![/?#])[!-~&&[^\"<>]]++");
     public static final int MAX_EXCLUDED_LISTS = 32;
+    public static final int MAX_NATIVE_ASSETS = 16;
+    public static final int MAX_NATIVE_TEXT_LENGTH = 1024;
 
     /** A host name or an app bundle. */
     public static final Pattern HOST = Pattern.compile("\\w[\\w-]*+(\\.[\\w-]++)*+");
@@ -196,14 +198,22 @@ public final class CampaignValidator {
 
     private void checkCreative(String path, Creative creative) {
         boolean isBanner = creative.format() == Creative.Format.BANNER;
+        boolean isVideo = creative.format() == Creative.Format.VIDEO;
         checkName(path + ".id", creative.id(), MAX_ID_LENGTH);
         checkRange(path + ".width", creative.width(), isBanner ? 1 : 0, MAX_DIMENSION_PIXELS);
         checkRange(path + ".height", creative.height(), isBanner ? 1 : 0, MAX_DIMENSION_PIXELS);
-        checkRange(path + ".duration_seconds", creative.durationSeconds(), isBanner ? 0 : 1, MAX_DURATION_SECONDS);
-        if (!isBanner || !creative.mimeType().isEmpty()) {
+        checkRange(path + ".duration_seconds", creative.durationSeconds(), isVideo ? 1 : 0, MAX_DURATION_SECONDS);
+        if (isVideo || !creative.mimeType().isEmpty()) {
             checkValue(path + ".mime_type", creative.mimeType());
         }
-        if (creative.markup().isEmpty()) {
+        if (creative.format() == Creative.Format.NATIVE) {
+            checkNativeAd(path + ".native", creative.nativeAd());
+            if (!creative.markup().isEmpty()) {
+                addError(path + ".markup", creative.markup(), "must be absent with format=native");
+            }
+        } else if (!creative.nativeAd().equals(NativeAd.NONE)) {
+            errors.add(new FieldError(path + ".native", "needs format=native"));
+        } else if (creative.markup().isEmpty()) {
             addError(path + ".markup", "\"\"", "must not be empty");
         }
         checkUnicode(path + ".markup", creative.markup());
@@ -217,6 +227,40 @@ public final class CampaignValidator {
         checkOptionalUrl(path + ".win_notice_url", creative.noticeUrls().winUrl());
         checkOptionalUrl(path + ".billing_notice_url", creative.noticeUrls().billingUrl());
         checkOptionalUrl(path + ".loss_notice_url", creative.noticeUrls().lossUrl());
+    }
+
+    private void checkNativeAd(String path, NativeAd ad) {
+        checkUrl(path + ".link_url", ad.linkUrl());
+        if (!ad.title().isEmpty()) {
+            checkNativeText(path + ".title", ad.title());
+        } else if (ad.images().isEmpty() && ad.data().isEmpty()) {
+            errors.add(new FieldError(path, "must have a title, an image or data"));
+        }
+        checkList(path + ".images", ad.images(), MAX_NATIVE_ASSETS, (imagePath, image) -> {
+            checkCode(imagePath + ".type", image.type());
+            checkUrl(imagePath + ".url", image.url());
+            checkRange(imagePath + ".width", image.width(), 1, MAX_DIMENSION_PIXELS);
+            checkRange(imagePath + ".height", image.height(), 1, MAX_DIMENSION_PIXELS);
+            if (!image.mimeType().isEmpty()) {
+                checkMimeType(imagePath + ".mime_type", image.mimeType());
+            }
+        });
+        checkList(path + ".data", ad.data(), MAX_NATIVE_ASSETS, (dataPath, data) -> {
+            checkCode(dataPath + ".type", data.type());
+            checkNativeText(dataPath + ".value", data.value());
+        });
+    }
+
+    /** A macro would change the length that a request limits. */
+    private void checkNativeText(String path, String text) {
+        checkName(path, text, MAX_NATIVE_TEXT_LENGTH);
+        if (Macro.SYNTAX.matcher(text).find()) {
+            addError(path, text, "must not contain a macro");
+        }
+    }
+
+    private void checkMimeType(String path, String type) {
+        checkSyntax(path, type, MIME_TYPE, "a MIME type, such as image/png");
     }
 
     private void checkOptionalUrl(String path, String url) {
@@ -263,11 +307,7 @@ public final class CampaignValidator {
                     APP_BUNDLE,
                     "an app's store id, such as com.example.game");
         }
-        checkList(
-                path + ".mime_types",
-                metadata.mimeTypes(),
-                MAX_METADATA_VALUES,
-                (typePath, type) -> checkSyntax(typePath, type, MIME_TYPE, "a MIME type, such as image/png"));
+        checkList(path + ".mime_types", metadata.mimeTypes(), MAX_METADATA_VALUES, this::checkMimeType);
         checkList(path + ".api_frameworks", metadata.apiFrameworks(), MAX_METADATA_VALUES, this::checkCode);
     }
 

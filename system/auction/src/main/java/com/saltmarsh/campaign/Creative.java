@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * One ad of a campaign. A banner has {@code width} and {@code height}; a video has {@code durationSeconds} and
- * {@code mimeType}. An absent number is 0, and an absent string is empty.
+ * {@code mimeType}; a native creative has {@code nativeAd} instead of markup. An absent number is 0, and an absent string is empty.
  */
 public record Creative(
         String id,
@@ -19,14 +19,16 @@ public record Creative(
         List<String> categories,
         CreativeMetadata metadata,
         MarkupFacts facts,
-        NoticeUrls noticeUrls) {
+        NoticeUrls noticeUrls,
+        NativeAd nativeAd) {
 
     private static final String CATEGORY_SEPARATORS = ",;|";
 
     /** The kind of impression that a creative fits. */
     public enum Format {
         BANNER,
-        VIDEO
+        VIDEO,
+        NATIVE
     }
 
     /** Creates a creative with the facts of {@code markup}, which it parses. */
@@ -55,13 +57,36 @@ public record Creative(
                 MarkupAnalyzer.analyzeMarkup(format, markup));
     }
 
-    /** Creates a creative without notice URLs. */
-public Creative(String id, Format format, int width, int height, int durationSeconds, String mimeType, String markup,
-String advertiserDomain, List<String> categories, CreativeMetadata metadata, MarkupFacts facts) {
-this(id, format, width, height, durationSeconds, mimeType, markup, advertiserDomain, categories, metadata, facts, NoticeUrls.NONE);
-}
+    /** Creates a creative without notice URLs and native assets. */
+    public Creative(
+            String id,
+            Format format,
+            int width,
+            int height,
+            int durationSeconds,
+            String mimeType,
+            String markup,
+            String advertiserDomain,
+            List<String> categories,
+            CreativeMetadata metadata,
+            MarkupFacts facts) {
+        this(
+                id,
+                format,
+                width,
+                height,
+                durationSeconds,
+                mimeType,
+                markup,
+                advertiserDomain,
+                categories,
+                metadata,
+                facts,
+                NoticeUrls.NONE,
+                NativeAd.NONE);
+    }
 
-/** Creates a creative that declares no metadata. */
+    /** Creates a creative that declares no metadata. */
     public Creative(
             String id,
             Format format,
@@ -121,7 +146,8 @@ this(id, format, width, height, durationSeconds, mimeType, markup, advertiserDom
                         advertiserDomain,
                         categories,
                         metadata)
-                .withNoticeUrls(noticeUrls);
+                .withNoticeUrls(noticeUrls)
+                .withNativeAd(nativeAd);
     }
 
     public Creative withNoticeUrls(NoticeUrls newUrls) {
@@ -137,7 +163,25 @@ this(id, format, width, height, durationSeconds, mimeType, markup, advertiserDom
                 categories,
                 metadata,
                 facts,
-                newUrls);
+                newUrls,
+                nativeAd);
+    }
+
+    public Creative withNativeAd(NativeAd newAd) {
+        return new Creative(
+                id,
+                format,
+                width,
+                height,
+                durationSeconds,
+                mimeType,
+                markup,
+                advertiserDomain,
+                categories,
+                metadata,
+                facts,
+                noticeUrls,
+                newAd);
     }
 
     /** Removes or restores markup that is stored separately. The facts stay. */
@@ -154,6 +198,7 @@ this(id, format, width, height, durationSeconds, mimeType, markup, advertiserDom
                 categories,
                 metadata,
                 facts,
-                noticeUrls);
+                noticeUrls,
+                nativeAd);
     }
 }

@@ -84,7 +84,7 @@ final class MarkupAnalyzer {
         var analyzer = new MarkupAnalyzer();
         if (markup.length() <= CampaignValidator.MAX_MARKUP_BYTES) {
             switch (format) {
-                case BANNER -> analyzer.html.scanHtml(markup);
+                case BANNER, NATIVE -> analyzer.html.scanHtml(markup);
                 case VIDEO ->
                     Jsoup.parse(markup, Parser.xmlParser()).getAllElements().forEach(analyzer::scanVastElement);
             }

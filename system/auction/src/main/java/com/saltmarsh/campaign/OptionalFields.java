@@ -20,10 +20,14 @@ final class OptionalFields {
         /** A creative's index, and its value. */
         NOTICE_URLS,
         /** See {@link ListCodec}. */
-        EXCLUSION_SET
+        EXCLUSION_SET,
+        /** A creative's index, and its value. */
+        NATIVE_AD
     }
 
     private static final Codec<NoticeUrls> NOTICE_URLS_CODEC = Codecs.deriveCodec(NoticeUrls.class);
+
+    private static final Codec<NativeAd> NATIVE_AD_CODEC = Codecs.deriveCodec(NativeAd.class);
 
     private OptionalFields() {}
 
@@ -39,6 +43,11 @@ final class OptionalFields {
                 writer.writeInt(index);
                 NOTICE_URLS_CODEC.write(creative.noticeUrls(), writer);
             }
+            if (!creative.nativeAd().equals(NativeAd.NONE)) {
+                writer.writeEnum(Tag.NATIVE_AD);
+                writer.writeInt(index);
+                NATIVE_AD_CODEC.write(creative.nativeAd(), writer);
+            }
         }
     }
 
@@ -52,6 +61,9 @@ final class OptionalFields {
                     var _ = ExclusionSet.read(reader);
                     yield result;
                 }
+                case NATIVE_AD ->
+                    editCreative(
+                            result, reader.readInt(), creative -> creative.withNativeAd(NATIVE_AD_CODEC.read(reader)));
                 case NOTICE_URLS ->
                     editCreative(
                             result,

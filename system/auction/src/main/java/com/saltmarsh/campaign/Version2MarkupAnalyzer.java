@@ -56,7 +56,7 @@ final class Version2MarkupAnalyzer {
         var analyzer = new Version2MarkupAnalyzer();
         try {
             switch (format) {
-                case BANNER -> analyzer.html.scanHtml(markup);
+                case BANNER, NATIVE -> analyzer.html.scanHtml(markup);
                 case VIDEO ->
                     Jsoup.parse(markup, Parser.xmlParser()).getAllElements().forEach(analyzer::scanVastElement);
             }

@@ -4,6 +4,7 @@ import com.saltmarsh.campaign.Macro;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Renders OpenRTB bid responses into a reused buffer: {@link #begin}, {@link #addBid} for each bid, {@link #end}. */
@@ -37,6 +38,17 @@ public final class BidResponseWriter {
 
     /** Adds one bid. {@code dealId} is empty for the open auction. Consecutive bids of a seat share a {@code seatbid}. */
     public void addBid(String bidId, String impressionId, long priceMicros, String dealId, CreativeTemplate creative) {
+        addBid(bidId, impressionId, priceMicros, dealId, creative, /* nativeRequest= */ null);
+    }
+
+    /** Adds a bid whose creative may be native, and then answers {@code nativeRequest}. */
+    public void addBid(
+            String bidId,
+            String impressionId,
+            long priceMicros,
+            String dealId,
+            CreativeTemplate creative,
+            @Nullable NativeRequest nativeRequest) {
         if (priceMicros < 0) {
             throw new IllegalArgumentException("priceMicros=%d must not be negative".formatted(priceMicros));
         }
@@ -58,6 +70,9 @@ public final class BidResponseWriter {
         writeBytes(creative.members);
         if (creative.macroMembers != null) {
             writeMacroText(creative.macroMembers, bidId);
+        }
+        if (creative.nativeTemplate != null) {
+            creative.nativeTemplate.writeMarkup(Objects.requireNonNull(nativeRequest, "nativeRequest"), bidId, this);
         }
         writeByte('}');
     }
@@ -91,11 +106,18 @@ public final class BidResponseWriter {
         writeBytes(BIDS_START);
     }
 
-    private void writeMacroText(MacroText text, String bidId) {
+    void writeAscii(String text) {
+        ensureCapacity(text.length());
+        for (int index = 0; index < text.length(); index++) {
+            buffer[size++] = (byte) text.charAt(index);
+        }
+    }
+
+    void writeMacroText(MacroText text, String bidId) {
         for (int index = 0; index < text.macros().length; index++) {
             writeBytes(text.literals()[index]);
             if (text.macros()[index] == Macro.BID_ID) {
-                writeBytes(encodeText(bidId));
+                writeAscii(bidId);
             } else {
                 writeDigits(computeCachebuster(bidId));
             }
@@ -123,7 +145,7 @@ public final class BidResponseWriter {
         }
     }
 
-    private void writeDigits(long value) {
+    void writeDigits(long value) {
         if (value >= 10) {
             writeDigits(value / 10);
         }

@@ -8,6 +8,7 @@ import com.saltmarsh.campaign.Macro;
 import com.saltmarsh.campaign.MarkupFacts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,15 @@ public final class CreativeTemplate {
     /** The members that have macros, or null. They are separate so that other creatives are one array to copy. */
     final @Nullable MacroText macroMembers;
 
+    /** Null unless the creative is native. */
+    final @Nullable NativeTemplate nativeTemplate;
+
     private final String seat;
     private final int byteCount;
 
-    private CreativeTemplate(byte[] members, @Nullable MacroText macroMembers, String seat) {
+    private CreativeTemplate(
+            byte[] members, @Nullable MacroText macroMembers, @Nullable NativeTemplate nativeTemplate, String seat) {
+        this.nativeTemplate = nativeTemplate;
         this.members = members;
         this.macroMembers = macroMembers;
         this.seat = seat;
@@ -39,7 +45,10 @@ public final class CreativeTemplate {
         appendString(content, "nurl", creative.noticeUrls().winUrl());
         appendString(content, "burl", creative.noticeUrls().billingUrl());
         appendString(content, "lurl", creative.noticeUrls().lossUrl());
-        content.append(",\"adm\":").append(quoteString(creative.markup()));
+        boolean isNative = creative.format() == Creative.Format.NATIVE;
+        if (!isNative) {
+            content.append(",\"adm\":").append(quoteString(creative.markup()));
+        }
         boolean hasMacros = Macro.SYNTAX.matcher(content).find();
         if (!hasMacros) {
             json.append(content);
@@ -69,6 +78,7 @@ public final class CreativeTemplate {
                 switch (creative.format()) {
                     case BANNER -> ",\"mtype\":1,\"w\":" + creative.width() + ",\"h\":" + creative.height();
                     case VIDEO -> ",\"mtype\":2,\"dur\":" + creative.durationSeconds();
+                    case NATIVE -> ",\"mtype\":4";
                 });
         if (creative.facts().vastProtocol() != MarkupFacts.UNKNOWN_PROTOCOL) {
             json.append(",\"protocol\":").append(creative.facts().vastProtocol());
@@ -76,7 +86,18 @@ public final class CreativeTemplate {
         return new CreativeTemplate(
                 json.toString().getBytes(StandardCharsets.UTF_8),
                 hasMacros ? MacroText.parse(content.toString(), campaign.id()) : null,
+                isNative ? new NativeTemplate(creative.nativeAd(), campaign.id()) : null,
                 campaign.seat());
+    }
+
+    /** Returns whether a bid needs the {@link NativeRequest} of its impression. */
+    public boolean isNative() {
+        return nativeTemplate != null;
+    }
+
+    /** Returns an upper bound on what a native creative's {@code adm} adds to {@link #getByteCount}. */
+    public int getNativeByteCount(NativeRequest request) {
+        return Objects.requireNonNull(nativeTemplate).getMaxByteCount(request);
     }
 
     /** Returns an upper bound if the creative has macros. */

@@ -29,8 +29,8 @@ public final class Impression {
         }
     }
 
-    /** The lists that {@code banner} and {@code video} have in common. */
-    public abstract static sealed class Media {
+    /** The lists that {@code banner}, {@code video} and {@code native} have in common. */
+    public abstract static sealed class Media permits Banner, Video, NativeRequest {
         public long mimeTypes;
         public long blockedAttributes;
         public long apiFrameworks;
@@ -118,6 +118,7 @@ public final class Impression {
 
     public final Banner banner = new Banner();
     public final Video video = new Video();
+    public final NativeRequest nativeRequest = new NativeRequest();
     public boolean isSecure;
     public boolean isPrivateAuction;
 
@@ -148,6 +149,7 @@ public final class Impression {
         floors.clear();
         banner.clear();
         video.clear();
+        nativeRequest.clear();
         isSecure = isPrivateAuction = hasMultiplier = requiresBillingId = false;
         id = deals = excludedCreativeIds = Spans.EMPTY;
     }

@@ -18,6 +18,7 @@ final class ImpressionReader {
     private final JsonCursor json;
     private final ValueReader values;
     private final BidRequest request;
+    private final NativeReader nativeReader = new NativeReader();
 
     ImpressionReader(ValueReader values, BidRequest request) {
         this.json = values.json;
@@ -61,6 +62,7 @@ final class ImpressionReader {
                 case SECURE -> impression.isSecure = values.readLenientFlag();
                 case BANNER -> readBanner(impression.banner);
                 case VIDEO -> readVideo(impression.video, impression.floors);
+                case NATIVE -> readNative(impression.nativeRequest);
                 case PMP -> readMarketplace(impression);
                 case QTY -> readQuantity(impression);
                 case EXT -> readExtension(impression);
@@ -144,6 +146,20 @@ final class ImpressionReader {
                 case MINCPMPERSEC -> floors.nanosPerSecond = values.readFloorNanos();
                 case DURFLOORS -> floors.durationRanges = readDurationRanges();
                 default -> readMediaField(field, video);
+            }
+        }
+    }
+
+    private void readNative(NativeRequest target) throws InvalidRequestException {
+        target.clear();
+        if (!values.enterExtension()) {
+            return;
+        }
+        for (Field field; (field = json.nextField()) != null; ) {
+            if (field == Field.REQUEST) {
+                nativeReader.readRequest(json, target);
+            } else {
+                readMediaField(field, target);
             }
         }
     }

@@ -17,8 +17,8 @@ public final class InPlaceCursor implements JsonCursor {
     /** An integer of this many digits, times {@link #DECIMAL_ONE}, fits into a {@code long}. */
     private static final int MAX_PLAIN_DIGIT_COUNT = 9;
 
-    /** The depth of {@code imp[].pmp.deals[].durfloors[]}, the deepest object that is read. */
-    private static final int MAX_SCHEMA_DEPTH = 8;
+    /** The depth of {@code imp[].native.request.native.assets[].img.mimes}, the deepest container that is read. */
+    private static final int MAX_SCHEMA_DEPTH = 10;
 
     /** The caller's bytes, from which errors take their location, because decoding changes {@link #text}. */
     private byte[] body = {};

@@ -61,7 +61,7 @@ final class RandomMarket {
     private Creative drawCreative() {
         return new Creative(
                 "creative",
-                drawElement(List.of(Creative.Format.values())),
+                drawElement(List.of(Creative.Format.BANNER, Creative.Format.VIDEO)),
                 drawElement(NUMBERS),
                 1,
                 drawElement(NUMBERS),

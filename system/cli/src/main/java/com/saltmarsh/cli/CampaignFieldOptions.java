@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.admin.format.CampaignPatch;
 import com.saltmarsh.admin.format.TimeParser;
+import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.Dollars;
 import com.saltmarsh.process.UsageException;
 import java.io.IOException;
@@ -116,6 +117,12 @@ final class CampaignFieldOptions {
 
     @Option(names = "--markup", paramLabel = "HTML", description = "The creative's markup.")
     private @Nullable String markup;
+
+    @Option(
+            names = "--native",
+            paramLabel = "JSON",
+            description = "Makes the creative native, with this title, link_url, images and data.")
+    private @Nullable String nativeAd;
 
     @Option(names = "--advertiser-domain", paramLabel = "DOMAIN", description = "The creative's advertiser domain.")
     private @Nullable String advertiserDomain;
@@ -247,6 +254,10 @@ final class CampaignFieldOptions {
             String[] dimensions = size.split("[xX]", 2);
             patch.put("width", Integer.parseInt(dimensions[0])).put("height", Integer.parseInt(dimensions[1]));
         }
+        if (nativeAd != null) {
+            patch.put("format", nativeAd.isEmpty() ? "banner" : "native").putNull("markup");
+        }
+        setField(patch, "native", "--native", nativeAd, CampaignJson::parseObject);
         setField(patch, "markup", "--markup", markup, text -> text);
         setField(patch, "advertiser_domain", "--advertiser-domain", advertiserDomain, text -> text);
         setField(patch, "categories", "--categories", categories, CampaignFieldOptions::splitList);

@@ -63,6 +63,14 @@ final class WorkloadOptions {
     private @Nullable Double metadataShare;
 
     @Option(
+            names = "--feature-share",
+            paramLabel = "SHARE",
+            defaultValue = "0",
+            description =
+                    "The share of campaigns with exclusions, notice URLs and native creatives, and of placements that take native ads. Default: ${DEFAULT-VALUE}.")
+    private double featureShare;
+
+    @Option(
             names = "--phase",
             paramLabel = "NAME[,KEY=VALUE...]",
             converter = PhaseConverter.class,
@@ -107,6 +115,7 @@ final class WorkloadOptions {
                 phases,
                 restrictedShare,
                 Objects.requireNonNullElse(metadataShare, restrictedShare),
+                featureShare,
                 WorkloadSpec.CURRENT_REVISION);
     }
 }

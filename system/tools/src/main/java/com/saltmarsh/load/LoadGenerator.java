@@ -1,5 +1,6 @@
 package com.saltmarsh.load;
 
+import com.saltmarsh.campaign.ExclusionList;
 import com.saltmarsh.load.record.RecordWriter;
 import com.saltmarsh.load.record.RunHeader;
 import com.saltmarsh.load.workload.Workload;
@@ -148,6 +149,9 @@ public final class LoadGenerator {
     private Instant importCampaigns(WalletClient wallet) throws IOException, InterruptedException {
         int campaignCount = workload.getCampaigns().size();
         listener.onProgress("Importing %d campaigns with the id prefix %s".formatted(campaignCount, spec.idPrefix()));
+        for (ExclusionList list : workload.getLists()) {
+            wallet.putList(list);
+        }
         wallet.importNewCampaigns(workload.getCampaigns());
         return Instant.now().plusMillis(2_000 + 3_000L * campaignCount / 40_000);
     }

@@ -4,6 +4,7 @@ import com.alibaba.fastjson2.JSON;
 import com.alibaba.fastjson2.JSONObject;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
+import com.saltmarsh.campaign.ExclusionList;
 import com.saltmarsh.load.BlockingHttpClient.Reply;
 import com.saltmarsh.load.record.SpendPoll;
 import com.saltmarsh.load.record.SpendPoll.Scope;
@@ -71,6 +72,14 @@ final class WalletClient {
                     .POST(BodyPublishers.ofString(body));
             requireSuccess("the campaign import", sendRequest(request, "/v1/campaigns:import", IMPORT_TIMEOUT));
         }
+    }
+
+    void putList(ExclusionList list) throws IOException, InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder()
+                .header("Content-Type", "application/json")
+                .PUT(BodyPublishers.ofString(list.toTree().toString()));
+        requireSuccess(
+                "the creation of list " + list.id(), sendRequest(request, "/v1/lists/" + list.id(), IMPORT_TIMEOUT));
     }
 
     long fetchLeaseTtlMillis() throws IOException, InterruptedException {

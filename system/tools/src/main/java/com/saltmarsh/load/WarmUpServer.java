@@ -59,7 +59,10 @@ final class WarmUpServer extends SimpleChannelInboundHandler<FullHttpRequest> {
                     "creative",
                     "<a href=\"/\">".repeat(variant / 4),
                     List.of("brand.example"),
-                    variant % 3 == 0 ? null : "deal");
+                    variant % 3 == 0 ? null : "deal",
+                    null,
+                    null,
+                    null);
             ResponseJson body = new ResponseJson(requestId, "USD", List.of(new SeatJson(List.of(bid))));
             response.content().writeCharSequence(JSON.toJSONString(body), UTF_8);
             response.headers().set("Content-Type", "application/json");

@@ -94,9 +94,15 @@ final class AnswerChecker {
         for (Creative creative : winner.campaign.creatives()) {
             if (creative.id().equals(bid.creativeId())
                     && Eligibility.acceptsCreative(exchange.request().placement(), bid.dealId(), creative)) {
-                return bid.contentHash() == Bid.hashContent(creative.markup(), List.of(creative.advertiserDomain()))
+                return bid.contentHash()
+                                == Bid.hashContent(
+                                        ExpectedContent.create(
+                                                winner.campaign,
+                                                creative,
+                                                exchange.request().placement()),
+                                        List.of(creative.advertiserDomain()))
                         ? null
-                        : "adm or adomain differs from the creative's";
+                        : "adm, adomain or a notice URL differs from the creative's";
             }
         }
         return "the creative does not fit";

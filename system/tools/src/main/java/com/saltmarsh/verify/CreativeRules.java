@@ -2,10 +2,13 @@ package com.saltmarsh.verify;
 
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.CreativeMetadata;
+import com.saltmarsh.campaign.NativeAd;
 import com.saltmarsh.load.workload.AdPlacement;
+import com.saltmarsh.load.workload.PlacementFeatures.NativeSlot;
 import com.saltmarsh.load.workload.Restrictions;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of {@link Eligibility} that concerns one creative. It searches the text of generated markup and never reads
@@ -23,6 +26,7 @@ final class CreativeRules {
         boolean fits = switch (creative.format()) {
             case BANNER -> fitsBanner(placement, creative);
             case VIDEO -> fitsVideo(placement, creative);
+            case NATIVE -> fitsNativeSlot(placement.features().nativeSlot(), creative.nativeAd());
         };
         boolean isExcluded = restrictions.extension() == Restrictions.Extension.EXCLUDED_CREATIVES
                 && Restrictions.EXCLUDED_CREATIVE_IDS.contains(creative.id());
@@ -43,6 +47,12 @@ final class CreativeRules {
                 && (blockedTypes.isEmpty() || !blockedTypes.contains(getBannerType(creative.markup())))
                 && (mimeTypes.isEmpty()
                         || mimeTypes.containsAll(creative.metadata().mimeTypes()));
+    }
+
+    private static boolean fitsNativeSlot(@Nullable NativeSlot slot, NativeAd ad) {
+        return slot != null
+                && ad.title().length() <= slot.maxTitleLength()
+                && ad.images().getFirst().width() >= slot.minImageWidth();
     }
 
     /** Every video placement asks for a linear ad. */

@@ -2,6 +2,7 @@ package com.saltmarsh.verify;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.Exclusions;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.load.workload.AdPlacement;
 import com.saltmarsh.load.workload.AdPlacement.Deal;
@@ -33,6 +34,7 @@ final class Eligibility {
         long priceMicros = computeDealPriceMicros(campaign, placement, deal);
         if (priceMicros <= campaign.maxBidPriceMicros()
                 && isTargeted(campaign.targeting(), request, dealId)
+                && !isExcluded(campaign.targeting().exclusions(), request)
                 && allowsSeat(placement.restrictions(), deal, campaign.seat())) {
             for (Creative creative : campaign.creatives()) {
                 if (CreativeRules.acceptsCreative(placement, deal, creative)) {
@@ -81,6 +83,19 @@ final class Eligibility {
                 && allowsValue(targeting.domains(), request.placement().domain())
                 && (targeting.segments().isEmpty()
                         || (mayUseSegments && !Collections.disjoint(targeting.segments(), request.segments())));
+    }
+
+    /** Every generated request has a domain, a country and a segment. */
+    private static boolean isExcluded(Exclusions exclusions, GeneratedRequest request) {
+        AdPlacement placement = request.placement();
+        return !exclusions.isEmpty()
+                && (exclusions.domains().contains(placement.domain())
+                        || exclusions.countries().contains(request.country())
+                        || !Collections.disjoint(
+                                exclusions.listIds(), placement.features().listIds())
+                        || !Collections.disjoint(exclusions.segments(), request.segments())
+                        || (!exclusions.segments().isEmpty()
+                                && placement.restrictions().privacy() != Restrictions.Privacy.NONE));
     }
 
     private static boolean allowsSeat(Restrictions restrictions, Deal deal, String seat) {

@@ -9,6 +9,7 @@ import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.load.record.SpendPoll;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
+import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.BidResponseWriter;
 import com.saltmarsh.openrtb.CreativeTemplate;
 import com.saltmarsh.openrtb.InvalidRequestException;
@@ -57,7 +58,8 @@ class LoadGeneratorTest {
     @TempDir
     Path directory;
 
-    private final Workload workload = new Workload(WorkloadSpec.createZipf(1, 200, 300, 8));
+    private final Workload workload =
+            new Workload(WorkloadSpec.createZipf(1, 200, 300, 8).withFeatureShare(0.5));
     private final ReferenceAuction auction = new ReferenceAuction(200);
     private final List<HttpServer> servers = new ArrayList<>();
     private final Set<Integer> callerPorts = ConcurrentHashMap.newKeySet();
@@ -75,6 +77,7 @@ class LoadGeneratorTest {
         for (int index = 0; index < 200; index++) {
             auction.putCampaign(index, workload.getCampaigns().get(index));
         }
+        workload.getLists().forEach(auction::putList);
         List<String> urls = new ArrayList<>();
         for (Behavior behavior : Behavior.values()) {
             urls.add(startGateway(behavior));
@@ -112,6 +115,11 @@ class LoadGeneratorTest {
                         .map(Exchange::gatewayUrl))
                 .isSubsetOf(urls.get(Behavior.SILENT.ordinal()), urls.get(Behavior.RESETTING.ordinal()));
         assertThat(summary.requestCount()).isEqualTo(2_400);
+        assertThat(seconds.stream()
+                        .flatMap(List::stream)
+                        .map(exchange -> exchange.answer().bid()))
+                .as("bids with a native creative")
+                .anyMatch(bid -> bid != null && bid.creativeId().equals("n"));
         var report = Verifier.verifyRecords(List.of(file), VerifyOptions.DEFAULTS);
         assertThat(report.bidShare()).isEqualTo(summary.bidShare());
         assertThat(report.getCheck(Check.Name.ANSWERS).verdict()).isEqualTo(Check.Verdict.PASSED);
@@ -190,6 +198,7 @@ class LoadGeneratorTest {
 
     @Test
     void detectsOneRepeatedBidId() throws Exception {
+        workload.getLists().forEach(auction::putList);
         for (int index = 0; index < 200; index++) {
             auction.putCampaign(index, workload.getCampaigns().get(index));
         }
@@ -198,7 +207,11 @@ class LoadGeneratorTest {
         var target = LoadTarget.forUrls(List.of(startGateway(Behavior.HEALTHY)), "token", List.of(), "");
         Path file = directory.resolve("run.record");
 
-        new LoadGenerator(new Workload(WorkloadSpec.createZipf(1, 200, 300, 2)), target, LoadOptions.DEFAULTS, _ -> {})
+        new LoadGenerator(
+                        new Workload(WorkloadSpec.createZipf(1, 200, 300, 2).withFeatureShare(0.5)),
+                        target,
+                        LoadOptions.DEFAULTS,
+                        _ -> {})
                 .runLoad(file);
 
         assertThat(Verifier.verifyRecords(List.of(file), VerifyOptions.DEFAULTS)
@@ -293,7 +306,8 @@ class LoadGeneratorTest {
                 "1",
                 result.priceMicros(),
                 result.dealId(),
-                CreativeTemplate.of(result.campaign(), result.creativeIndex()));
+                CreativeTemplate.of(result.campaign(), result.creativeIndex()),
+                new BidRequestParser().parse(body, 0, body.length).impressions().getFirst().nativeRequest);
         writer.end();
         exchange.sendResponseHeaders(200, writer.size());
         exchange.getResponseBody().write(writer.array(), 0, writer.size());

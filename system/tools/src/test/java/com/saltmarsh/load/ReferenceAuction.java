@@ -3,6 +3,8 @@ package com.saltmarsh.load;
 import com.saltmarsh.auction.CampaignIndex;
 import com.saltmarsh.auction.MatchCursor;
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.ExclusionList;
+import com.saltmarsh.campaign.ExclusionSet;
 import com.saltmarsh.load.record.RequestOutcome;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
@@ -32,6 +34,10 @@ public final class ReferenceAuction {
     public void putCampaign(int campaignIndex, Campaign campaign) {
         campaigns[campaignIndex] = campaign;
         index.put(campaignIndex, campaign);
+    }
+
+    public void putList(ExclusionList list) {
+        index.putList(list.id(), ExclusionSet.of(list.type(), list.values()));
     }
 
     public Result runAuction(byte[] json, long epochMillis, IntToLongFunction withheldMicros)

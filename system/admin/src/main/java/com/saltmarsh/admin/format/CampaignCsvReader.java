@@ -231,6 +231,7 @@ public final class CampaignCsvReader {
         try {
             return switch (column.type) {
                 case TEXT -> parseText(cell);
+                case JSON_OBJECT -> CampaignJson.parseObject(cell);
                 case TEXT_LIST -> parseList(cell, JSON::textNode);
                 case INTEGER -> parseInteger(cell);
                 case INTEGER_LIST -> parseList(cell, CampaignCsvReader::parseInteger);

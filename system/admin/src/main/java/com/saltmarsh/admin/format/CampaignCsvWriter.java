@@ -38,6 +38,7 @@ final class CampaignCsvWriter {
 
     private static String formatCell(CsvColumn column, JsonNode value) {
         return switch (column.type) {
+            case JSON_OBJECT -> value.toString();
             case TEXT -> formatText(value);
             case TEXT_LIST, INTEGER_LIST, DEVICE_TYPE_LIST -> formatList(value);
             case INTEGER, START_TIME, END_TIME -> value.asText();

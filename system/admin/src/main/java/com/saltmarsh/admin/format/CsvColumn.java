@@ -43,6 +43,7 @@ enum CsvColumn {
     WIN_NOTICE_URL(Parent.CREATIVE, "win_notice_url", Type.TEXT),
     BILLING_NOTICE_URL(Parent.CREATIVE, "billing_notice_url", Type.TEXT),
     LOSS_NOTICE_URL(Parent.CREATIVE, "loss_notice_url", Type.TEXT),
+    NATIVE(Parent.CREATIVE, "native", Type.JSON_OBJECT),
     MARKUP(Parent.CREATIVE, "markup", Type.TEXT),
     VERSION(Parent.CAMPAIGN, ExportVersion.FIELD_NAME, Type.TEXT);
 
@@ -55,6 +56,7 @@ enum CsvColumn {
 
     enum Type {
         TEXT,
+        JSON_OBJECT,
         TEXT_LIST,
         INTEGER,
         INTEGER_LIST,

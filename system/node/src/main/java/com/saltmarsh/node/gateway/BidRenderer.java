@@ -1,7 +1,13 @@
 package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.node.gateway.http.BidExchange;
+import com.saltmarsh.openrtb.BidRequest;
+import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.BidResponseWriter;
+import com.saltmarsh.openrtb.CreativeTemplate;
+import com.saltmarsh.openrtb.Impression;
+import com.saltmarsh.openrtb.InvalidRequestException;
+import com.saltmarsh.openrtb.NativeRequest;
 import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.cell.Caller.Bid;
 import com.saltmarsh.protocol.message.AuctionReply;
@@ -19,6 +25,7 @@ final class BidRenderer {
 
     private final EventListener listener;
     private final BidResponseWriter writer = new BidResponseWriter();
+    private final BidRequestParser parser = new BidRequestParser();
     private final TemplateCache templates;
 
     BidRenderer(TemplateCache templates, EventListener listener) {
@@ -28,9 +35,9 @@ final class BidRenderer {
 
     /** Renders the response for {@link #sendResponse} and returns null, or returns the answer to send instead. */
     @Nullable
-    AuctionReply renderResponse(String requestId, List<Bid> bids) {
+    AuctionReply renderResponse(byte[] requestBody, String requestId, List<Bid> bids) {
         try {
-            return tryRenderResponse(requestId, bids)
+            return tryRenderResponse(requestBody, requestId, bids)
                     ? null
                     : new AuctionReply.Rejection("request: the creatives of its bids exceed the limit of "
                             + MAX_CREATIVE_BYTES + " bytes; send fewer imps");
@@ -44,10 +51,16 @@ final class BidRenderer {
         }
     }
 
-    private boolean tryRenderResponse(String requestId, List<Bid> bids) {
+    private boolean tryRenderResponse(byte[] requestBody, String requestId, List<Bid> bids) {
+        BidRequest request = null;
         int creativeBytes = 0;
         for (Bid bid : bids) {
-            creativeBytes += templates.getTemplate(bid).getByteCount();
+            CreativeTemplate template = templates.getTemplate(bid);
+            creativeBytes += template.getByteCount();
+            if (template.isNative()) {
+                request = request == null ? parseRequest(requestBody) : request;
+                creativeBytes += template.getNativeByteCount(findNativeRequest(request, bid));
+            }
             if (creativeBytes > MAX_CREATIVE_BYTES) {
                 return false;
             }
@@ -60,10 +73,30 @@ final class BidRenderer {
                     receipt.impressionId(),
                     receipt.priceMicros(),
                     bid.candidate().dealId(),
-                    templates.getTemplate(bid));
+                    templates.getTemplate(bid),
+                    request == null ? null : findNativeRequest(request, bid));
         }
         writer.end();
         return true;
+    }
+
+    /** Parses the request a second time, which spares every offer and its copies the asset ids. */
+    private BidRequest parseRequest(byte[] body) {
+        try {
+            return parser.parse(body, 0, body.length);
+        } catch (InvalidRequestException exception) {
+            throw new IllegalStateException("a bidder has accepted an invalid request", exception);
+        }
+    }
+
+    private static NativeRequest findNativeRequest(BidRequest request, Bid bid) {
+        for (Impression impression : request.impressions()) {
+            if (impression.id().equals(bid.receipt().impressionId())) {
+                return impression.nativeRequest;
+            }
+        }
+        throw new IllegalStateException(
+                "the request has no impressionId=" + bid.receipt().impressionId());
     }
 
     int getResponseBytes() {

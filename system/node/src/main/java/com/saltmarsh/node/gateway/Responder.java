@@ -123,7 +123,7 @@ final class Responder {
             }
             return;
         }
-        AuctionReply refusal = renderer.renderResponse(delivery.requestId, delivery.bids);
+        AuctionReply refusal = renderer.renderResponse(request.body, delivery.requestId, delivery.bids);
         NoBidReason reason = refusal instanceof AuctionReply.NoOffer noOffer
                 ? noOffer.reason()
                 : exchange.findNoBidReason(renderer.getResponseBytes());

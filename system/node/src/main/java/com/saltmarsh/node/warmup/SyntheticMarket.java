@@ -3,6 +3,10 @@ package com.saltmarsh.node.warmup;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.CreativeMetadata;
+import com.saltmarsh.campaign.Exclusions;
+import com.saltmarsh.campaign.Macro;
+import com.saltmarsh.campaign.NativeAd;
+import com.saltmarsh.campaign.NoticeUrls;
 import com.saltmarsh.campaign.Targeting;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -38,6 +42,19 @@ final class SyntheticMarket {
             <MediaFile delivery="progressive" type="video/mp4" bitrate="2000">https://a.example/a.mp4</MediaFile>
             </MediaFiles></Linear></Creative></Creatives></InLine>""");
 
+    private static final NoticeUrls NOTICE_URLS =
+            new NoticeUrls("https://a.example/?b=" + Macro.BID_ID + "&r=" + Macro.CACHEBUSTER, "", "");
+    private static final Creative NATIVE_TEMPLATE = new Creative(
+                    "native", Creative.Format.NATIVE, 0, 0, 0, "", "", "", List.of())
+            .withNativeAd(new NativeAd(
+                    "Title",
+                    "https://a.example",
+                    List.of(new NativeAd.Image(3, "https://a.example/a.png", 600, 314, "")),
+                    List.of(new NativeAd.Data(1, "Sponsor"))));
+    private static final String NATIVE_REQUEST = """
+            {"ver":"1.2","assets":[{"id":1,"required":1,"title":{"len":25}},\
+            {"id":2,"required":1,"img":{"type":3,"wmin":%d,"hmin":100}},{"id":3,"data":{"type":%d,"len":25}}]}""";
+
     private final SplittableRandom random = new SplittableRandom(1);
 
     /** Analyzing markup is slow before compilation, and only a wallet does it, so campaigns share these. */
@@ -61,7 +78,12 @@ final class SyntheticMarket {
                 drawList(0.6, 2, COUNTRIES),
                 drawNames(0.6, random.nextInt(50) == 0 ? 200 : 4, "site", random.nextInt(5) == 0 ? 1000 : DOMAIN_COUNT),
                 drawList(0.4, 2, DEVICE_TYPES),
-                drawNames(0.5, 4, "segment-", SEGMENT_COUNT));
+                drawNames(0.5, 4, "segment-", SEGMENT_COUNT),
+                new Exclusions(
+                        drawNames(0.03, 8, "site", DOMAIN_COUNT),
+                        drawList(0.02, 1, COUNTRIES),
+                        drawNames(0.02, 4, "segment-", SEGMENT_COUNT),
+                        List.of()));
         List<Creative> creatives = new ArrayList<>();
         for (int index = random.nextInt(3); index >= 0; index--) {
             creatives.add(drawCreative("creative-" + index));
@@ -115,7 +137,7 @@ final class SyntheticMarket {
     }
 
     private Creative drawCreative(String id) {
-        Creative template = drawElement(templates);
+        Creative template = random.nextInt(20) == 0 ? NATIVE_TEMPLATE : drawElement(templates);
         var metadata = new CreativeMetadata(
                 drawList(0.3, 2, List.of(1, 6, 8, 14)),
                 random.nextInt(4) == 0 ? "" : drawElement(LANGUAGES),
@@ -134,7 +156,9 @@ final class SyntheticMarket {
                 (random.nextInt(4) == 0 ? "www.advertiser" : "advertiser") + random.nextInt(ADVERTISER_COUNT),
                 drawList(0.9, 2, CATEGORIES),
                 metadata,
-                template.facts());
+                template.facts(),
+                random.nextInt(20) == 0 ? NOTICE_URLS : NoticeUrls.NONE,
+                template.nativeAd());
     }
 
     private void appendImpression(StringBuilder json) {
@@ -155,6 +179,12 @@ final class SyntheticMarket {
         appendList(json, "battr", drawList(0.5, 2, List.of(1, 3, 8, 9)));
         appendList(json, "api", drawList(0.4, 3, List.of(3, 5, 7)));
         json.append('}');
+        if (random.nextInt(20) == 0) {
+            String request = NATIVE_REQUEST.formatted(random.nextInt(800), random.nextInt(1, 3));
+            json.append(",\"native\":{\"request\":")
+                    .append(random.nextBoolean() ? request : '"' + request.replace("\"", "\\\"") + '"')
+                    .append('}');
+        }
         String separator = ",\"pmp\":{\"private_auction\":" + drawFlag(0.3) + ",\"deals\":[";
         List<String> dealIds = drawNames(0.6, random.nextInt(1, 5), "deal-", DEAL_COUNT);
         for (String dealId : dealIds) {

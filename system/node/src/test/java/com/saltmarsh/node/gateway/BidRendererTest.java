@@ -27,18 +27,20 @@ class BidRendererTest {
 
     @Test
     void refusesResponseAboveItsLimit() {
-        assertThat(renderer.renderResponse("r", createBids(15, LARGE_CAMPAIGN))).isNull();
-        assertThat(renderer.renderResponse("r", createBids(16, LARGE_CAMPAIGN)))
+        assertThat(renderer.renderResponse(new byte[0], "r", createBids(15, LARGE_CAMPAIGN)))
+                .isNull();
+        assertThat(renderer.renderResponse(new byte[0], "r", createBids(16, LARGE_CAMPAIGN)))
                 .isInstanceOf(AuctionReply.Rejection.class);
     }
 
     @Test
     void reportsCampaignThatCannotBeDecodedAndRendersTheNextResponse() {
-        assertThat(renderer.renderResponse("r", createBids(1, LARGE_CAMPAIGN.withoutMarkup())))
+        assertThat(renderer.renderResponse(new byte[0], "r", createBids(1, LARGE_CAMPAIGN.withoutMarkup())))
                 .isEqualTo(new AuctionReply.NoOffer(NoBidReason.UNAVAILABLE));
 
         assertThat(errors).singleElement().asString().contains("campaignIds=[large]");
-        assertThat(renderer.renderResponse("r", createBids(1, LARGE_CAMPAIGN))).isNull();
+        assertThat(renderer.renderResponse(new byte[0], "r", createBids(1, LARGE_CAMPAIGN)))
+                .isNull();
     }
 
     private static List<Bid> createBids(int bidCount, CampaignDefinition definition) {

@@ -7,6 +7,9 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.Exclusions;
+import com.saltmarsh.campaign.NativeAd;
+import com.saltmarsh.campaign.NoticeUrls;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -62,7 +65,10 @@ record RecordEntry(EntryType type, List<byte[]> compressedColumns) {
         if (revision > 0) {
             return CampaignJson.format(campaign);
         }
-        String text = campaign.toString().replaceFirst(", seat=[^]]*]$", "]");
+        String text = campaign.toString()
+                .replaceFirst(", seat=[^]]*]$", "]")
+                .replace(", exclusions=" + Exclusions.NONE, "")
+                .replace(", noticeUrls=%s, nativeAd=%s".formatted(NoticeUrls.NONE, NativeAd.NONE), "");
         for (Creative creative : campaign.creatives()) {
             text = text.replace(", metadata=%s, facts=%s".formatted(creative.metadata(), creative.facts()), "");
         }

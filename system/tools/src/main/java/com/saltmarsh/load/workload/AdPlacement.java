@@ -21,7 +21,8 @@ public record AdPlacement(
         boolean privateAuction,
         List<String> blockedCategories,
         List<String> blockedAdvertiserDomains,
-        Restrictions restrictions) {
+        Restrictions restrictions,
+        PlacementFeatures features) {
 
     /** A banner size in pixels. */
     public record Size(int width, int height) {}

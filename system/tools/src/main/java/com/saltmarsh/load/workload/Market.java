@@ -70,6 +70,10 @@ final class Market {
         return (isRestricted ? restrictedPlacements : placements).get(popularity.drawRank(random));
     }
 
+    int drawRank(SplittableRandom random) {
+        return popularity.drawRank(random);
+    }
+
     /** Returns the domains whose restricted requests have a privacy signal. */
     List<String> listPrivacyDomains() {
         return restrictedPlacements.stream()
@@ -149,7 +153,8 @@ final class Market {
                 isPrivate,
                 drawDistinct(random.nextInt(4), () -> drawCategory(random)),
                 drawDistinct(random.nextInt(3), () -> formatAdvertiserDomain(drawAdvertiserId(random))),
-                Restrictions.DEFAULT);
+                Restrictions.DEFAULT,
+                FeatureSampler.drawPlacementFeatures(spec, index, !isVideo));
     }
 
     String formatPublisherDealId(int placementIndex) {

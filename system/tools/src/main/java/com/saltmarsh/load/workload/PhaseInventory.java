@@ -117,7 +117,8 @@ final class PhaseInventory {
                 true,
                 List.of(),
                 List.of(),
-                Restrictions.DEFAULT));
+                Restrictions.DEFAULT,
+                PlacementFeatures.NONE));
     }
 
     private void addCampaign(String id, String dealId, long budgetMicros, long priceMicros) {

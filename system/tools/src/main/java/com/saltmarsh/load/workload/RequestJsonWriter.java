@@ -152,6 +152,10 @@ final class RequestJsonWriter {
         }
         putList(media, "battr", restrictions.blockedAttributes());
         putList(media, "api", restrictions.apiFrameworks());
+        PlacementFeatures.NativeSlot slot = placement.features().nativeSlot();
+        if (slot != null) {
+            fillNative(impression.putObject("native"), slot, restrictions);
+        }
         if (!placement.deals().isEmpty()) {
             ArrayNode deals = impression
                     .putObject("pmp")
@@ -159,6 +163,31 @@ final class RequestJsonWriter {
                     .putArray("deals");
             placement.deals().forEach(deal -> fillDeal(deals.addObject(), deal));
         }
+    }
+
+    private static void fillNative(ObjectNode node, PlacementFeatures.NativeSlot slot, Restrictions restrictions) {
+        ObjectNode request = node.objectNode().put("ver", "1.2").put("plcmttype", 1);
+        ArrayNode assets = request.putArray("assets");
+        assets.addObject()
+                .put("id", slot.titleId())
+                .put("required", 1)
+                .putObject("title")
+                .put("len", slot.maxTitleLength());
+        assets.addObject()
+                .put("id", slot.getImageId())
+                .put("required", 1)
+                .putObject("img")
+                .put("type", 3)
+                .put("wmin", slot.minImageWidth())
+                .put("hmin", 100);
+        assets.addObject()
+                .put("id", slot.getSponsorId())
+                .putObject("data")
+                .put("type", 1)
+                .put("len", slot.maxSponsorLength());
+        node.set("request", slot.isString() ? node.textNode(request.toString()) : request);
+        putList(node, "battr", restrictions.blockedAttributes());
+        putList(node, "api", restrictions.apiFrameworks());
     }
 
     private static void fillDeal(ObjectNode node, AdPlacement.Deal deal) {

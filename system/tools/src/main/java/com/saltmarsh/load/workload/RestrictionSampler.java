@@ -46,7 +46,8 @@ final class RestrictionSampler {
                 // OpenRTB allows only one of acat and bcat.
                 restrictions.allowedCategories().isEmpty() ? placement.blockedCategories() : List.of(),
                 placement.blockedAdvertiserDomains(),
-                restrictions);
+                restrictions,
+                placement.features());
     }
 
     private Restrictions drawRestrictions() {

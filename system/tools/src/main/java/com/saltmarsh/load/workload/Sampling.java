@@ -17,7 +17,8 @@ final class Sampling {
         ARRIVALS,
         RESTRICTIONS,
         MARKUP,
-        METADATA
+        METADATA,
+        FEATURES
     }
 
     private Sampling() {}

@@ -1,6 +1,7 @@
 package com.saltmarsh.load.workload;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.ExclusionList;
 import com.saltmarsh.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +52,11 @@ public final class Workload {
     /** Returns the campaigns as they are before any edit: those under Zipf demand, then those of each phase. */
     public List<Campaign> getCampaigns() {
         return campaigns;
+    }
+
+    /** Returns the shared lists that the campaigns exclude. */
+    public List<ExclusionList> getLists() {
+        return FeatureSampler.createLists(spec, market);
     }
 
     /** Returns an index into {@link #getCampaigns}, or -1 if no campaign has {@code campaignId}. */

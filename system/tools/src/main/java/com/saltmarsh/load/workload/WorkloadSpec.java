@@ -15,6 +15,8 @@ import java.util.function.Consumer;
  * @param restrictedShare the share of the requests under Zipf demand that have {@link Restrictions}. Above 0, markup
  *     also varies in what they restrict.
  * @param metadataShare the share of those campaigns that declare a seat and creative metadata
+ * @param featureShare the share of those campaigns with exclusions, with notice URLs and with a native creative, each drawn by
+ *     itself, and of the banner placements that also take a native ad
  * @param revision of the generator; 0 in the records of release 0.1.0, whose VAST documents state no linearity,
  *     1 in those of 0.2.0, whose edited budgets ignore the phase's traffic share, and 2 in those of 0.3.0, which has no
  *     {@link Restrictions.Extension} and no iOS store ids
@@ -32,6 +34,7 @@ public record WorkloadSpec(
         List<Phase> phases,
         double restrictedShare,
         double metadataShare,
+        double featureShare,
         int revision) {
 
     public static final int CURRENT_REVISION = 3;
@@ -61,6 +64,7 @@ public record WorkloadSpec(
         requireRange("durationSeconds", durationSeconds, 1, 86_400);
         requireRange("restrictedShare", restrictedShare, 0, 1);
         requireRange("metadataShare", metadataShare, 0, 1);
+        requireRange("featureShare", featureShare, 0, 1);
         requireRange("revision", revision, 0, CURRENT_REVISION);
         for (Phase phase : phases) {
             requireRange("phase start", phase.startSecond(), 0, durationSeconds - 1);
@@ -81,6 +85,7 @@ public record WorkloadSpec(
                 durationSeconds,
                 1,
                 List.of(),
+                0,
                 0,
                 0,
                 CURRENT_REVISION);
@@ -116,6 +121,10 @@ public record WorkloadSpec(
         });
     }
 
+    public WorkloadSpec withFeatureShare(double newFeatureShare) {
+        return createCopy(copy -> copy.featureShare = newFeatureShare);
+    }
+
     public WorkloadSpec withDefaultRestrictions() {
         return withRestrictions(DEFAULT_RESTRICTED_SHARE, DEFAULT_RESTRICTED_SHARE);
     }
@@ -136,6 +145,7 @@ public record WorkloadSpec(
                 copy.phases,
                 copy.restrictedShare,
                 copy.metadataShare,
+                copy.featureShare,
                 revision);
     }
 
@@ -149,6 +159,7 @@ public record WorkloadSpec(
         List<Phase> phases = phases();
         double restrictedShare = restrictedShare();
         double metadataShare = metadataShare();
+        double featureShare = featureShare();
     }
 
     public static void requireRange(String name, Number value, long minimum, long maximum) {

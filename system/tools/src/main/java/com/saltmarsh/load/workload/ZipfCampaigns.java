@@ -124,7 +124,8 @@ final class ZipfCampaigns {
                 new Targeting(dealIds, countries, domains, deviceTypes, segments),
                 drawCreatives(random, id, advertiserId, traits),
                 traits.seat());
-        return new RankedCampaign(campaign, isRunOfNetwork ? 0 : Collections.min(ranks));
+        return new RankedCampaign(
+                FeatureSampler.addFeatures(campaign, index, spec, market), isRunOfNetwork ? 0 : Collections.min(ranks));
     }
 
     private static List<Creative> drawCreatives(
