@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.EmbeddedState;
+import com.saltmarsh.protocol.cell.RankingPermit;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClosedStream;
@@ -315,6 +316,37 @@ class EmbeddedScenarioTest {
         fixture.runForSeconds(1);
 
         assertThat(cluster.getLedger().getTopology().getBidFloor()).isEqualTo(CopyFloor.TWO_HOSTS);
+    }
+
+    @Test
+    void workersMayRankOnlyWhileTheCellRunsAndItsEmbeddedBidderServes() {
+        startDefaultCell();
+        var process = (GatewayProcess) gateway.getProcess();
+        assertThat(canRank(process)).isTrue();
+
+        process.pauseFor(Duration.ofMillis(200));
+        fixture.scheduler.runFor(Duration.ofMillis(150));
+        assertThat(canRank(process)).isFalse();
+
+        fixture.runForSeconds(1);
+        assertThat(canRank(process)).isTrue();
+
+        process.startDrain();
+        fixture.scheduler.runFor(Duration.ofMillis(1));
+        assertThat(canRank(process)).isFalse();
+    }
+
+    @Test
+    void workersMayNotRankWithoutWitnessHosts() {
+        createFixture(Durability.LOCAL, WitnessPolicy.DEFAULT, List.of(""), true);
+        startCell("a b");
+
+        assertThat(canRank((GatewayProcess) gateway.getProcess())).isFalse();
+    }
+
+    private static boolean canRank(GatewayProcess process) {
+        RankingPermit permit = process.getProtocol().getRankingPermit();
+        return permit != null && permit.isValid(process.getClock().getNanos());
     }
 
     private void createFixture(

@@ -24,6 +24,7 @@ import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Offer;
+import com.saltmarsh.protocol.model.Ranking;
 import com.saltmarsh.protocol.model.StoredBid;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -120,6 +121,32 @@ class AuctionRequestTest implements Clock {
     void addsNothingToPodWhoseStoredBidHasAnotherRevision() {
         assertThat(runAuction(SECOND_NANOS, createRequest(2, "'podid': 1", 0, 1000, createStoredBid("0", 999))))
                 .isEqualTo(new NoOffer(NoBidReason.UNAVAILABLE));
+    }
+
+    @Test
+    void offersWorkersRankingWithoutParsingTheRequest() {
+        sliceMicros = TOP_PRICE;
+        var unparsable = new AuctionRequest(ByteRange.wrap(new byte[1]), SECOND_NANOS, List.of(), rankWinnerOnly(1));
+
+        assertThat(listOffers(unparsable)).singleElement().matches(Offer::funded);
+    }
+
+    @Test
+    void matchesAgainForRunnersUpIfTheSliceCannotFundEveryRankedWinner() {
+        sliceMicros = TOP_PRICE;
+        List<Offer> offers = listOffers(
+                new AuctionRequest(createRequest(2, "", 0, 1000).body(), SECOND_NANOS, List.of(), rankWinnerOnly(2)));
+
+        assertThat(offers).extracting(Offer::funded).containsExactly(true, false);
+        assertThat(offers.getLast().candidates()).hasSize(3);
+    }
+
+    private static Ranking rankWinnerOnly(int impressionCount) {
+        List<Ranking.Impression> impressions = IntStream.range(0, impressionCount)
+                .mapToObj(index -> new Ranking.Impression(
+                        Integer.toString(index), List.of(new Candidate(0, 1, 0, TOP_PRICE, "")), false))
+                .toList();
+        return new Ranking("r", 0, impressions, NoBidReason.NO_MATCH, null);
     }
 
     private static StoredBid createStoredBid(String impressionId, long revision) {

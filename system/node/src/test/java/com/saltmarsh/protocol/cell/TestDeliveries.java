@@ -1,0 +1,14 @@
+package com.saltmarsh.protocol.cell;
+
+import java.util.List;
+
+/** Creates deliveries that belong to no cell, for tests of the workers. */
+public final class TestDeliveries {
+    private TestDeliveries() {}
+
+    public static Delivery createDelivery(Caller caller, Caller.Bid bid, long expiryNanos) {
+        var request = new PendingRequest(new byte[0], 0, 0, caller);
+        request.requestId = "request";
+        return new Delivery(request, caller, List.of(), List.of(bid), expiryNanos, 0, null);
+    }
+}
