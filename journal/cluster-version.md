@@ -49,3 +49,8 @@ The scenario's 38 restarts dominate its time. On three shared CPUs, under 2,000 
 - A release keeps its predecessor's branches. While it supports two versions, a value that is written without a known version is encoded twice.
 - Raft's own requests and the files with their own versions have no annotation, and need a branch by hand.
 - The scenario checks the mechanism. Only a run of two real releases finds a change that forgot its `@Since`, although the golden checksums show that a format changed.
+
+## Result
+
+One run on three shared CPUs: of 340,000 requests none was lost or got `unavailable`, and every bid had its receipt. 1,963 got `timeout` and 1,590
+`overload`, with a deadline of 100 ms, so the timing check failed. The nodes skipped their warm-up, and two JVMs started at a time on CPUs that the load kept busy.

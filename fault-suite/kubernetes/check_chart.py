@@ -26,7 +26,7 @@ CAMPAIGN = {
 }
 
 # Fifteen nodes share a few CPUs, so they get a long deadline, no warm-up and no optimizing compiler.
-JVM_ENVIRONMENT = [{"name": "SALTMARSH_JVM_OPTIONS", "value": "-XX:TieredStopAtLevel=1 -Xmx500m -XX:SoftMaxHeapSize=400m"}]
+JVM_ENVIRONMENT = [{"name": "SALTMARSH_JVM_OPTIONS", "value": "-XX:TieredStopAtLevel=1"}]
 VALUES = {
     "image": {"repository": "saltmarsh"},
     "wallet": {"env": JVM_ENVIRONMENT, "resources": {"limits": {"cpu": 2, "memory": "1536Mi"}}},

@@ -3,6 +3,7 @@ package com.saltmarsh.node;
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.function.BooleanSupplier;
 public final class HeapSizer {
     private static final String SOFT_LIMIT_OPTION = "SoftMaxHeapSize";
     private static final long INTERVAL_MILLIS = 500;
+    private static final long DEFAULT_SOFT_LIMIT_BYTES = 1536L << 20;
     private static final int ALLOCATION_BYTES = 64 << 10;
 
     /** The rest of the touched memory is for relocation, and for what is allocated during a cycle. */
@@ -34,8 +36,7 @@ public final class HeapSizer {
     private static final ScheduledExecutorService EXECUTOR = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("heap-sizer").factory());
 
-    private static volatile long minLimitBytes =
-            Long.parseLong(JVM.getVMOption(SOFT_LIMIT_OPTION).getValue());
+    private static volatile long minLimitBytes = selectInitialLimit();
 
     private final GarbageCollectorMXBean majorCycles;
     private long cycleCount;
@@ -44,14 +45,24 @@ public final class HeapSizer {
         this.majorCycles = majorCycles;
     }
 
-    /** Starts to follow the live data. Like {@link #startTouching}, it does nothing under another collector. */
-    static void start() {
-        findMajorCycles()
-                .ifPresent(collector -> EXECUTOR.scheduleWithFixedDelay(
-                        Halt.guardTask(new HeapSizer(collector)::updateLimit),
-                        0,
-                        INTERVAL_MILLIS,
-                        TimeUnit.MILLISECONDS));
+    /** A soft limit in {@code conf} would stop the JVM from starting with a smaller heap, so the default is set here. */
+    private static long selectInitialLimit() {
+        VMOption option = JVM.getVMOption(SOFT_LIMIT_OPTION);
+        long limitBytes = Long.parseLong(option.getValue());
+        return MemoryBudget.isSetByUser(option) ? limitBytes : Math.min(DEFAULT_SOFT_LIMIT_BYTES, limitBytes / 4 * 3);
+    }
+
+    /** Starts to follow the live data. Under another collector it only warns of a full heap, and {@link #startTouching} does nothing. */
+    static void start(MemoryBudget budget) {
+        schedulePeriodically(budget.createLiveDataCheck());
+        findMajorCycles().ifPresent(collector -> {
+            JVM.setVMOption(SOFT_LIMIT_OPTION, Long.toString(minLimitBytes));
+            schedulePeriodically(new HeapSizer(collector)::updateLimit);
+        });
+    }
+
+    private static void schedulePeriodically(Runnable task) {
+        var _ = EXECUTOR.scheduleWithFixedDelay(Halt.guardTask(task), 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Fills the heap in the background. {@code AlwaysPreTouch} would delay the node's start by seconds. */

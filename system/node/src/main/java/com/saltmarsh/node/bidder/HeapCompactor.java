@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a full collection when a bidder's old generation has grown by half, new campaigns aside. The serial collector
- * alone would first let replaced campaigns fill the maximum heap, a quarter of the machine's memory.
+ * alone would first let replaced campaigns fill the maximum heap, most of the machine's memory.
  * See journal/start.md.
  */
 public final class HeapCompactor {
