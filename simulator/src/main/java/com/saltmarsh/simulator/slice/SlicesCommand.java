@@ -57,8 +57,11 @@ public final class SlicesCommand implements Callable<Integer> {
     @Option(names = "--deadline-ms", description = "The gateways' deadline.")
     private int deadlineMillis = 10;
 
-    @Option(names = "--standalone", description = "Run no auction in a gateway, as in a cluster with a pricer.")
+    @Option(names = "--standalone", description = "Run no auction in a gateway.")
     private boolean isStandalone;
+
+    @Option(names = "--pricer-work-us", description = "If above 0, a pricer takes this long for each request, which spreads them over the bidders.")
+    private long pricerWorkMicros;
 
     @Override
     public Integer call() {
@@ -88,7 +91,11 @@ public final class SlicesCommand implements Callable<Integer> {
                     Duration.ofMillis(deadlineMillis),
                     !isStandalone);
             for (SliceWorkload workload : workloads) {
-                SliceResult result = new SliceSimulation(workload, config).runWorkload();
+                var simulation = new SliceSimulation(workload, config);
+if (pricerWorkMicros > 0) {
+simulation.usePricer(pricerWorkMicros);
+}
+SliceResult result = simulation.runWorkload();
                 System.out.print(result.formatReport());
                 allTargetsMet &= result.listMissedTargets().isEmpty();
             }
