@@ -447,6 +447,28 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: saltmarsh_gateway_bidders_lacking_pricer{instance="a"}
+        values: 0x20 1x20
+      - series: saltmarsh_bidder_pricer_auctions_total{instance="b",result="priced"}
+        values: 0+1000x40
+      - series: saltmarsh_bidder_pricer_auctions_total{instance="b",result="failed"}
+        values: 0+1x20 20+100x19
+    alert_rule_test:
+      - {alertname: SaltmarshBiddersLackPricer, eval_time: 21m, exp_alerts: []}
+      - alertname: SaltmarshBiddersLackPricer
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: Bidders get no requests because they lack the cluster's pricer}
+      - {alertname: SaltmarshPricerFailing, eval_time: 20m, exp_alerts: []}
+      - alertname: SaltmarshPricerFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations: {summary: The pricer fails or is late in over 1% of this bidder's auctions}
+
+  - interval: 1m
+    input_series:
       - series: saltmarsh_gateway_bidders_lacking_witnesses{instance="a"}
         values: 0x20 1x20
     alert_rule_test:

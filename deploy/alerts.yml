@@ -49,6 +49,20 @@ groups:
         labels: {severity: warning}
         annotations: {summary: Bids wait for too few witnesses}
 
+      - alert: SaltmarshBiddersLackPricer
+        expr: saltmarsh_gateway_bidders_lacking_pricer > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: Bidders get no requests because they lack the cluster's pricer}
+
+      - alert: SaltmarshPricerFailing
+        expr: |
+          sum by (instance) (rate(saltmarsh_bidder_pricer_auctions_total{result=~"failed|late"}[5m]))
+            > 0.01 * sum by (instance) (rate(saltmarsh_bidder_pricer_auctions_total[5m]))
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: The pricer fails or is late in over 1% of this bidder's auctions}
+
       - alert: SaltmarshSlowAnswers
         expr: |
           sum by (instance) (rate(saltmarsh_gateway_request_duration_seconds_bucket{le="0.01"}[5m]))

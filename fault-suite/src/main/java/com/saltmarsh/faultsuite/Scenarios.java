@@ -102,6 +102,8 @@ final class Scenarios {
         twoWitnesses.addKillAndPause(GATEWAY_AND_WITNESS);
         twoWitnesses.addPartition(GATEWAY_AND_WITNESS, Direction.BOTH);
         Stream.of(GATEWAY_AND_BIDDER, GATEWAY_AND_WITNESS).forEach(twoWitnesses::addDestruction);
+        var pricer = new Scenarios(Setup.PRICER);
+        pricer.addKill(GATEWAY_AND_BIDDER, 30);
         var threeWitnesses = new Scenarios(Setup.THREE_WITNESSES);
         threeWitnesses.addKill(GATEWAY_AND_TWO_BIDDERS, 30);
         var sharedHost = new Scenarios(Setup.SHARED_HOST);
@@ -136,6 +138,7 @@ final class Scenarios {
                         quorumStandalone,
                         noWitness,
                         twoWitnesses,
+                        pricer,
                         threeWitnesses,
                         sharedHost,
                         threeZones,

@@ -18,6 +18,8 @@ enum Setup {
     QUORUM_STANDALONE("quorum-", Durability.QUORUM, 2, 2, Embedding.OFF),
     NO_WITNESS("no-witness-", Durability.LOCAL, 2, 0, Embedding.OFF),
     TWO_WITNESSES("two-witnesses-", Durability.LOCAL, 3, 2, Embedding.OFF),
+    /** The bidders run the example pricer that takes CPU time. */
+    PRICER("pricer-", Durability.LOCAL, 3, 2, Embedding.OFF),
     THREE_WITNESSES("three-witnesses-", Durability.LOCAL, 4, 3, Embedding.OFF),
     /** All gateways and half of the bidders are on one host, so each cell has a bidder whose bids need its only witness. */
     SHARED_HOST("shared-host-", Durability.LOCAL, 2, 2, Embedding.LACKS_WITNESSES),

@@ -7,6 +7,7 @@ import static com.saltmarsh.faultsuite.Commands.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.pricing.BidPricer;
 import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.process.JvmCommand;
 import com.saltmarsh.process.LoopbackPorts;
@@ -117,6 +118,11 @@ final class TestCluster implements AutoCloseable {
             startNode(node);
         }
         waitUntil("every node is ready", () -> nodes.stream().allMatch(this::isReady));
+        if (setup == Setup.PRICER) {
+            try (AdminClient client = createAdminClient()) {
+                var _ = client.setPricer("cpu");
+            }
+        }
         if (setup.embedding == Setup.Embedding.SERVING) {
             for (Node gateway : getNodes(GATEWAY)) {
                 waitForEmbeddedState(gateway, "serving");
@@ -160,6 +166,9 @@ final class TestCluster implements AutoCloseable {
             command.add("--embedded-bidder=" + (setup.embedding != Setup.Embedding.OFF));
             command.add("--deadline-ms=" + DEADLINE.toMillis());
         }
+        if (node.role() == BIDDER && setup == Setup.PRICER) {
+            command.add("--pricer=" + findProductDirectory().resolve("pricers/cpu-pricer.jar"));
+        }
         command.addAll(extraOptions);
         processes.put(
                 node,
@@ -167,6 +176,11 @@ final class TestCluster implements AutoCloseable {
                         .redirectErrorStream(true)
                         .redirectOutput(Redirect.appendTo(getLogFile(node).toFile()))
                         .start());
+    }
+
+    private static Path findProductDirectory() {
+        String jarUrl = BidPricer.class.getProtectionDomain().getCodeSource().getLocation().toString();
+        return Path.of(URI.create(jarUrl)).resolveSibling("");
     }
 
     Process getProcess(Node node) {
