@@ -7,8 +7,8 @@ import static com.saltmarsh.faultsuite.Commands.runCommand;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminClient;
-import com.saltmarsh.pricing.BidPricer;
 import com.saltmarsh.cluster.NodeRole;
+import com.saltmarsh.pricing.BidPricer;
 import com.saltmarsh.process.JvmCommand;
 import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.security.Scope;
@@ -179,7 +179,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     private static Path findProductDirectory() {
-        String jarUrl = BidPricer.class.getProtectionDomain().getCodeSource().getLocation().toString();
+        String jarUrl = BidPricer.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toString();
         return Path.of(URI.create(jarUrl)).resolveSibling("");
     }
 

@@ -60,7 +60,9 @@ public final class SlicesCommand implements Callable<Integer> {
     @Option(names = "--standalone", description = "Run no auction in a gateway.")
     private boolean isStandalone;
 
-    @Option(names = "--pricer-work-us", description = "If above 0, a pricer takes this long for each request, which spreads them over the bidders.")
+    @Option(
+            names = "--pricer-work-us",
+            description = "If above 0, a pricer takes this long for each request, which spreads them over the bidders.")
     private long pricerWorkMicros;
 
     @Override
@@ -92,10 +94,10 @@ public final class SlicesCommand implements Callable<Integer> {
                     !isStandalone);
             for (SliceWorkload workload : workloads) {
                 var simulation = new SliceSimulation(workload, config);
-if (pricerWorkMicros > 0) {
-simulation.usePricer(pricerWorkMicros);
-}
-SliceResult result = simulation.runWorkload();
+                if (pricerWorkMicros > 0) {
+                    simulation.usePricer(pricerWorkMicros);
+                }
+                SliceResult result = simulation.runWorkload();
                 System.out.print(result.formatReport());
                 allTargetsMet &= result.listMissedTargets().isEmpty();
             }

@@ -13,6 +13,11 @@ public final class BackgroundPriority {
         lowerThread(TimeSlices.CURRENT_THREAD);
     }
 
+    /** Like {@link #lowerCurrentThread}, for work that must yield to event loops, but not to other background work. */
+    public static void lowerCurrentThreadByHalf() {
+        SystemCall.SETPRIORITY.invoke(PRIO_PROCESS, TimeSlices.CURRENT_THREAD, NICE_VALUE / 2);
+    }
+
     static void lowerThread(long threadId) {
         SystemCall.SETPRIORITY.invoke(PRIO_PROCESS, threadId, NICE_VALUE);
     }

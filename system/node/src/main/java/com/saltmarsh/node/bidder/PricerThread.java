@@ -1,6 +1,7 @@
 package com.saltmarsh.node.bidder;
 
 import com.saltmarsh.node.SystemClock;
+import com.saltmarsh.os.BackgroundPriority;
 import com.saltmarsh.pricing.BidPricer;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.bidder.PricerExecutor;
@@ -136,6 +137,8 @@ final class PricerThread implements PricerExecutor, AutoCloseable {
         }
 
         private void runJobs(Supplier<BidPricer> instanceSupplier) {
+            // Other bidders' responses wait for this one's event loop, which is their witness.
+            BackgroundPriority.lowerCurrentThreadByHalf();
             BidPricer pricer = null;
             while (!isStopped) {
                 try {

@@ -32,7 +32,7 @@ public final class BidderCounters {
 
     void onTick(long nowNanos) {
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-            // A pricer's thread overlaps the matching, so the sum can exceed the elapsed time.
+            // A batch counts when it ends, so a window can get more than its length.
             utilization = Math.min(1, (double) (busyNanos - windowStartBusyNanos) / (nowNanos - windowStartNanos));
             windowStartNanos = nowNanos;
             windowStartBusyNanos = busyNanos;

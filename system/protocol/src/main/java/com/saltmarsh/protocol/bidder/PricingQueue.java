@@ -175,7 +175,8 @@ final class PricingQueue {
                         case LATE -> Ranking.createNoBid(lateReason);
                     });
         }
-        long serviceNanos = batch.matchNanos() + (task == null ? 0 : task.getBusyNanos(nowNanos));
+        // The threads overlap, and on one CPU the pricer's elapsed time includes the matching of later batches.
+        long serviceNanos = Math.max(batch.matchNanos(), task == null ? 0 : task.getBusyNanos(nowNanos));
         long queueNanos = Math.max(0, nowNanos - batch.arrivalNanos() - serviceNanos);
         return new PricedBatch(rankings, batch.grantTimeoutNanos(), batch.timeMillis(), queueNanos, serviceNanos);
     }

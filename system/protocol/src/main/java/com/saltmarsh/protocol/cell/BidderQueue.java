@@ -124,6 +124,11 @@ final class BidderQueue {
         }
     }
 
+    /** A busy bidder gets larger batches, because the packets and wake-ups of each take time from its auctions. */
+    long getBatchWorkLimitNanos() {
+        return (long) (tuning.maxBatchWorkNanos() * (1 + Math.min(1, utilization)));
+    }
+
     long estimateWorkNanos(int weight) {
         return (long) (weight * serviceNanos);
     }

@@ -81,7 +81,6 @@ final class BidderStream {
     Long lostRequestNanos;
 
     private final LeaseLog log;
-    private final GatewayTuning tuning;
     private List<Outcome> outcomes = new ArrayList<>();
 
     // The open batch, which has not been sent.
@@ -94,11 +93,13 @@ final class BidderStream {
     /** The requests of all unanswered batches. */
     private int dispatchCount;
 
+    /** The expected work of the latest batch with requests. */
+    private long lastWorkNanos;
+
     private long lastUpdateNanos;
     private int silentTickCount;
 
     BidderStream(long firstStreamId, LeaseLog log, WitnessPolicy witnessPolicy, GatewayTuning tuning) {
-        this.tuning = tuning;
         this.queue = new BidderQueue(tuning);
         this.firstStreamId = firstStreamId;
         this.log = log;
@@ -137,7 +138,7 @@ final class BidderStream {
         batchBytes += request.body.length;
         batchWeight += BidderQueue.computeWeight(request);
         batchCandidateLimit = candidateLimit;
-        if (queue.estimateWorkNanos(batchWeight + 1) > tuning.maxBatchWorkNanos()
+        if (queue.estimateWorkNanos(batchWeight) >= queue.getBatchWorkLimitNanos()
                 || batchRequests.size() == GatewayTuning.MAX_BATCH_SIZE
                 || batchBytes >= GatewayTuning.MAX_BATCH_BYTES) {
             sendBatch(nowNanos);
@@ -160,6 +161,7 @@ final class BidderStream {
     /** Sends the open batch, which may have no request. */
     void sendBatch(long nowNanos) {
         batchRequests.forEach(request -> request.sendNanos = nowNanos);
+        lastWorkNanos = batchWeight > 0 ? queue.estimateWorkNanos(batchWeight) : lastWorkNanos;
         queue.addBatch(batchRequests, batchWeight, nowNanos);
         if (connection != null) {
             long intervalNanos = Math.max(0, nowNanos - lastUpdateNanos);
@@ -284,8 +286,10 @@ final class BidderStream {
 
     /** Returns the delay until the next update is due. */
     long sendUpdateIfDue(long nowNanos) {
+        // Batches of slow auctions are rarer, and an update between two of them would double the bidder's wake-ups.
+        long outcomeDelayNanos = MAX_OUTCOME_DELAY_NANOS + 2 * Math.min(lastWorkNanos, queue.getBatchWorkLimitNanos());
         long delayNanos =
-                lastUpdateNanos - nowNanos + (outcomes.isEmpty() ? Timeouts.HEARTBEAT_NANOS : MAX_OUTCOME_DELAY_NANOS);
+                lastUpdateNanos - nowNanos + (outcomes.isEmpty() ? Timeouts.HEARTBEAT_NANOS : outcomeDelayNanos);
         if (delayNanos > 0) {
             return delayNanos;
         }

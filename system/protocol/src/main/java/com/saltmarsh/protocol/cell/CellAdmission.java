@@ -9,8 +9,8 @@ final class CellAdmission {
     /** Long enough that one stall of a whole deadline is not taken for overload. */
     private static final int MEAN_WAIT_TICKS = 8;
 
-    /** In overload every request waits as long as it may, so most of the slack is kept for variance. */
-    private static final int OVERLOAD_SLACK_DIVISOR = 3;
+    /** In overload every request waits as long as it may, so half of the slack is kept for variance. */
+    private static final int OVERLOAD_SLACK_DIVISOR = 2;
 
     private final GatewayTuning tuning;
     private final StreamRouter router;

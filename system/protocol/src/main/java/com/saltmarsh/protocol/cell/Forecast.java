@@ -10,13 +10,18 @@ final class Forecast {
     /** See {@link BidderQueue#getExcessDelayNanos}. */
     long excessDelayNanos;
 
-    /** The round trip, the auction and the sync. */
+    /** The round trip, the auction and the sync. Behind a queue, the rest of a full batch counts too. */
     long unloadedLatencyNanos;
 
     /** Without a {@code queue}, all values are 0. */
     void update(@Nullable BidderQueue queue, long storeNanos, long nowNanos) {
         queueNanos = queue == null ? 0 : queue.estimateQueueNanos(nowNanos);
         excessDelayNanos = queue == null ? 0 : queue.getExcessDelayNanos(nowNanos);
-        unloadedLatencyNanos = queue == null ? 0 : queue.getRoundTripNanos() + queue.estimateWorkNanos(1) + storeNanos;
+        unloadedLatencyNanos = queue == null
+                ? 0
+                : queue.getRoundTripNanos()
+                        + queue.estimateWorkNanos(1)
+                        + (queueNanos > 0 ? queue.getBatchWorkLimitNanos() : 0)
+                        + storeNanos;
     }
 }

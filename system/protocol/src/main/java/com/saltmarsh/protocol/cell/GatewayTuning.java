@@ -5,7 +5,7 @@ package com.saltmarsh.protocol.cell;
  * none assumes a machine's speed. See journal/routing-by-measured-work.md.
  *
  * @param deadlineNanos the longest time from a request's arrival to its answer
- * @param maxBatchWorkNanos a batch leaves before its expected service time would exceed this
+ * @param maxBatchWorkNanos a batch for an idle bidder leaves once its expected service time reaches this
  * @param minHoldNanos the limit of a batch's wait for its predecessor, if the network and the disk leave no slack
  * @param maxHoldNanos that limit if they take no time
  * @param minSwitchCostNanos an idle bidder gets a batch only if it would finish at least this much earlier
