@@ -136,7 +136,8 @@ final class BidderCommand implements NodeStartCommand {
 
         HeapCompactor.startChecks(bidder::isReady, bidder::estimateIndexBytes);
         bidder.setWarmingUp(false);
-        warmUp.startWarmingAuctions(bidder::isReady);
+        // A bidder is mostly a witness, so it may get its first auctions much later, and all at once.
+        warmUp.startWarmingAuctions(() -> false);
 
         process.finishStart();
         process.awaitExit();

@@ -124,7 +124,7 @@ final class GatewayCommand implements NodeStartCommand {
     public Integer call() throws IOException, InterruptedException {
         var config = createCellConfig();
         Duration drainGrace = getDrainGrace();
-        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(4));
+        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(3500));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         NativeLibraries.startLoading();
         var warmUp = new WarmUp(warmUpLimit);
@@ -175,7 +175,11 @@ final class GatewayCommand implements NodeStartCommand {
         cell.joinCluster();
         // After a restart of everything, the replicas need the CPUs to elect the leader that sends the notice.
         warmUp.warmGateway(
-                context, process, durability, () -> cell.hasOutageNotice() || (hasCrashed && !cell.hasLease()));
+                context,
+                process,
+                durability,
+                embedsBidder,
+                () -> cell.hasOutageNotice() || (hasCrashed && !cell.hasLease()));
         process.finishStart();
         receipts.awaitAdmission(config.terms().gateway());
         cell.setWarmingUp(false);

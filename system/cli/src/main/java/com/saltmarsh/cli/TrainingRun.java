@@ -57,7 +57,7 @@ public final class TrainingRun {
 
         if (role.equals("gateway")) {
             new WarmUp(WARM_UP_DURATION, CLASS_LOADING_ROUND_COUNT)
-                    .warmGateway(context, process, Durability.LOCAL, () -> false);
+                    .warmGateway(context, process, Durability.LOCAL, /* embedsBidder= */ true, () -> false);
         } else {
             new WarmUp(WARM_UP_DURATION, BIDDER_ROUND_COUNT).warmBidder(context, /* pricerJar= */ null, () -> false);
         }

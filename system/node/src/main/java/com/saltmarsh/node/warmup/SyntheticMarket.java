@@ -11,8 +11,10 @@ import com.saltmarsh.campaign.Targeting;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Draws campaigns and requests from a few values of each field, so that every common rule both admits and excludes some.
@@ -27,9 +29,35 @@ final class SyntheticMarket {
     private static final List<String> COUNTRIES = List.of("USA", "GBR", "DEU", "CAN", "FR");
     private static final List<String> LANGUAGES = List.of("en", "en", "de");
     private static final List<String> CATEGORIES = List.of("IAB1", "IAB7", "IAB7-1", "IAB12", "IAB25-3");
+    private static final List<String> APP_PREFIXES = List.of("com.app", "com.app", "12345", "id12345");
     private static final List<Integer> WIDTHS = List.of(300, 300, 320, 728);
     private static final List<Integer> DEVICE_TYPES = List.of(2, 3, 4, 5);
     private static final Instant FAR_FUTURE = Instant.parse("9999-01-01T00:00:00Z");
+
+    private static final List<String> PRIVACY_MEMBERS = Stream.concat(
+                    Collections.nCopies(24, "'us_privacy':'1YNN'").stream(),
+                    Stream.of(
+                            "'us_privacy':'1YYN'",
+                            "'gpp_sid':[7]",
+                            "'gpc':'1'",
+                            "'lgpd':1",
+                            "'s22580':1",
+                            "'dsa':{'dsarequired':1}",
+                            "'dsa':{'dsarequired':2}"))
+            .map(member -> member.replace('\'', '"'))
+            .toList();
+
+    private static final List<String> IMPRESSION_MEMBERS = Stream.of(
+                    "'qty':{'multiplier':1.0}",
+                    "'qty':{'multiplier':14.2}",
+                    "'ext':{'billing_id':['1']}",
+                    "'ext':{'billing_id':[1,2]}",
+                    "'ext':{'excluded_creatives':[{'buyer_creative_id':'creative-0'}]}",
+                    "'ext':{'excluded_creatives':[{'buyer_creative_id':'creative-1'}]}",
+                    "'ext':{'excluded_creatives':[{'buyer_creative_id':'creative-9'}]}",
+                    "'displaymanagerver':'1.0'")
+            .map(member -> member.replace('\'', '"'))
+            .toList();
 
     private static final List<String> BANNER_MARKUPS = List.of(
             "<a href=\"https://a.example/click\"><img src=\"https://a.example/a.png?p=${AUCTION_PRICE}\"></a>",
@@ -78,7 +106,7 @@ final class SyntheticMarket {
                 drawList(0.6, 2, COUNTRIES),
                 drawNames(0.6, random.nextInt(50) == 0 ? 200 : 4, "site", random.nextInt(5) == 0 ? 1000 : DOMAIN_COUNT),
                 drawList(0.4, 2, DEVICE_TYPES),
-                drawNames(0.5, 4, "segment-", SEGMENT_COUNT),
+                drawNames(0.5, random.nextInt(1, 5), "segment-", SEGMENT_COUNT),
                 new Exclusions(
                         drawNames(0.03, 8, "site", DOMAIN_COUNT),
                         drawList(0.02, 1, COUNTRIES),
@@ -117,15 +145,21 @@ final class SyntheticMarket {
         appendList(json, "bcat", drawList(0.5, 2, CATEGORIES));
         appendList(json, "acat", drawList(0.03, 4, CATEGORIES));
         appendList(json, "badv", drawNames(0.5, 4, "advertiser", ADVERTISER_COUNT));
+        json.append(drawMember(0.05, List.of("\"wlangb\":[]", "\"cattax\":1", "\"tmax\":120", "\"test\":false")));
         appendList(json, "wseat", drawNames(0.05, 2, "seat-", SEAT_COUNT));
         appendList(json, "bseat", drawNames(0.1, 1, "seat-", SEAT_COUNT));
         appendList(json, "wlang", drawList(0.1, 2, LANGUAGES));
-        appendList(json, "bapp", drawNames(0.2, 2, "com.app", 4));
+        appendList(json, "bapp", drawNames(0.2, 2, drawElement(APP_PREFIXES), 4));
+        json.append(drawMember(0.01, List.of("\"prodfeed\":{}")));
         json.append(",\"regs\":{\"coppa\":").append(drawFlag(0.03));
-        json.append(random.nextBoolean() ? ",\"gdpr\":" + drawFlag(0.2) : ",\"ext\":{\"gdpr\":" + drawFlag(0.2) + "}");
+        String signals = "\"gdpr\":" + drawFlag(0.2) + drawMember(0.6, PRIVACY_MEMBERS);
+        json.append(random.nextBoolean() ? "," + signals : ",\"ext\":{" + signals + "}");
         json.append("},\"id\":\"").append(Long.toHexString(random.nextLong())).append(index);
-        json.append("\",\"source\":{\"fd\":1,\"tid\":\"t\"},\"device\":{\"ua\":\"Mozilla/5.0 (X11; Linux x86_64)\"");
-        json.append(",\"ip\":\"198.51.100.1\",\"language\":\"en\",\"js\":1,\"dnt\":0,\"connectiontype\":2");
+        json.append(
+                "\",\"source\":{\"fd\":1,\"pos\":0,\"tid\":\"t\"},\"device\":{\"ua\":\"Mozilla/5.0 (X11; Linux x86_64)\"");
+        json.append(",\"ip\":\"198.51.100.1\",\"language\":\"en\",\"dnt\":0,\"connectiontype\":2,\"js\":")
+                .append(drawFlag(0.9));
+        json.append(drawMember(0.1, List.of("\"ext\":{\"atts\":3}", "\"ext\":{\"atts\":2}")));
         json.append(",\"lmt\":")
                 .append(drawFlag(0.1))
                 .append(",\"devicetype\":")
@@ -133,7 +167,12 @@ final class SyntheticMarket {
         json.append(",\"geo\":{\"type\":2,\"country\":\"").append(drawElement(COUNTRIES));
         json.append("\"}},\"user\":{\"id\":\"user\",\"data\":[{\"id\":\"data\",\"segment\":[{\"id\":\"");
         json.append(String.join("\"},{\"id\":\"", drawNames(1, random.nextInt(1, 9), "segment-", SEGMENT_COUNT)));
-        return json.append("\"}]}]}}").toString().getBytes(StandardCharsets.UTF_8);
+        String text = json.append("\"}]}]}}").toString();
+        if (random.nextInt(16) == 0) {
+            text = text.replace(",\"", drawElement(List.of(", \"", ",\r\n\t  \"")))
+                    .replace("\":", "\" : ");
+        }
+        return text.getBytes(StandardCharsets.UTF_8);
     }
 
     private Creative drawCreative(String id) {
@@ -141,7 +180,7 @@ final class SyntheticMarket {
         var metadata = new CreativeMetadata(
                 drawList(0.3, 2, List.of(1, 6, 8, 14)),
                 random.nextInt(4) == 0 ? "" : drawElement(LANGUAGES),
-                random.nextInt(4) == 0 ? "com.app" + random.nextInt(4) : "",
+                random.nextInt(4) == 0 ? drawElement(APP_PREFIXES) + random.nextInt(4) : "",
                 drawList(0.3, 1, List.of("image/png", "image/gif")),
                 drawList(0.1, 1, List.of(3, 5)),
                 CreativeMetadata.DEFAULT_TAXONOMY);
@@ -164,8 +203,12 @@ final class SyntheticMarket {
     private void appendImpression(StringBuilder json) {
         json.append(",\"secure\":").append(drawFlag(0.7));
         appendFloor(json);
+        json.append(drawMember(0.08, IMPRESSION_MEMBERS));
         if (random.nextInt(5) == 0) {
-            json.append(",\"video\":{\"w\":1280,\"h\":720,\"linearity\":1,\"minduration\":5,\"maxduration\":30");
+            json.append(drawMember(0.1, List.of("\"banner\":{\"w\":300,\"h\":250}")));
+            json.append(",\"video\":{\"w\":1280,\"h\":720,\"linearity\":1,\"minduration\":");
+            json.append(drawElement(List.of(5, 5, 20))).append(drawMember(0.9, List.of("\"maxduration\":30")));
+            json.append(drawMember(0.1, List.of("\"protocol\":2", "\"skip\":1", "\"delivery\":[2]")));
             appendList(json, "mimes", drawList(1, 3, List.of("video/mp4", "video/webm")));
             appendList(json, "protocols", drawList(0.8, 6, List.of(2, 3, 6, 7, 8)));
             json.append(
@@ -191,7 +234,8 @@ final class SyntheticMarket {
             json.append(separator)
                     .append("{\"id\":\"")
                     .append(dealId)
-                    .append(random.nextInt(5) == 0 ? "\",\"at\":3" : "\"");
+                    .append('"')
+                    .append(drawMember(0.3, List.of("\"at\":3", "\"at\":3", "\"at\":1")));
             appendFloor(json);
             appendList(json, "wseat", drawNames(0.2, 2, "seat-", SEAT_COUNT));
             appendList(json, "wadomain", drawNames(0.05, 8, "advertiser", ADVERTISER_COUNT));
@@ -216,6 +260,11 @@ final class SyntheticMarket {
             separator = ",";
         }
         json.append(values.isEmpty() ? "" : "]");
+    }
+
+    /** Returns a comma and one of {@code members} with {@code probability}, and otherwise an empty string. */
+    private String drawMember(double probability, List<String> members) {
+        return drawFlag(probability) == 1 ? "," + drawElement(members) : "";
     }
 
     /** Returns an empty list except with {@code probability}. */

@@ -52,9 +52,6 @@ public final class WarmUp {
     /** Many requests miss this deadline, so they take the paths of hedges, timeouts and late grants. */
     private static final Duration SHORT_DEADLINE = Duration.ofMillis(2);
 
-    /** Each is the witness of the other. */
-    static final int BIDDER_COUNT = 2;
-
     /** Sends every body of the traffic once, and waits for the answers. */
     private interface Round {
         void sendRequests() throws IOException, InterruptedException;
@@ -67,7 +64,7 @@ public final class WarmUp {
     }
 
     /** The life of one {@link WarmUpCluster}, which ends at {@code endTime} after the start of the warm-up. */
-    private record Stage(Duration deadline, Duration endTime, int minRoundCount) {}
+    private record Stage(Duration deadline, Duration endTime, int minRoundCount, boolean embedsBidder) {}
 
     private final CompletableFuture<WarmUpTraffic> pendingTraffic = new CompletableFuture<>();
     private final Duration duration;
@@ -96,9 +93,18 @@ public final class WarmUp {
     }
 
     /** Returns early once {@code hasOutage} holds, but not before {@link #OUTAGE_TIME_LIMIT}. */
-    public void warmGateway(NodeContext context, NodeProcess process, Durability durability, BooleanSupplier hasOutage)
+    public void warmGateway(
+            NodeContext context,
+            NodeProcess process,
+            Durability durability,
+            boolean embedsBidder,
+            BooleanSupplier hasOutage)
             throws InterruptedException {
-        runUntilOutage(traffic -> runGatewayStages(context, process, durability, traffic), hasOutage);
+        if (embedsBidder) {
+            // The optimizing compiler has little to do while the first cluster opens.
+            startWarmingAuctions(() -> isCancelled);
+        }
+        runUntilOutage(traffic -> runGatewayStages(context, process, durability, embedsBidder, traffic), hasOutage);
     }
 
     /** The task has its own thread, because it can take seconds to open or close a cluster on busy CPUs. */
@@ -131,7 +137,7 @@ public final class WarmUp {
                 traffic.campaigns(),
                 Durability.LOCAL,
                 WarmUpCluster.DEADLINE,
-                BIDDER_COUNT,
+                /* embedsBidder= */ false,
                 pricerJar,
                 DiscardingReceiptLog::new)) {
             return runRounds(cluster, duration, minRoundCount, () -> {
@@ -149,32 +155,43 @@ public final class WarmUp {
     }
 
     /** Runs an {@link AuctionWarmUp} on a thread of low priority, unless an outage has ended the warm-up. */
-    public void startWarmingAuctions(BooleanSupplier isServing) {
+    public void startWarmingAuctions(BooleanSupplier shouldStop) {
         if (!duration.isZero() && !isCancelled) {
             Thread.ofPlatform().daemon().name("warm-up").start(() -> {
                 BackgroundPriority.lowerCurrentThread();
-                LOG.debug("Warmed up with winnerCount={}", AuctionWarmUp.runAuctions(pendingTraffic.join(), isServing));
+                LOG.debug(
+                        "Warmed up with winnerCount={}", AuctionWarmUp.runAuctions(pendingTraffic.join(), shouldStop));
             });
         }
     }
 
     /**
      * Uses three clusters in turn, also if the first has used up the duration. The first close of a TLS connection, and the first handshake after compilation,
-     * deoptimize the transport, which must not happen just before the first real request.
+     * deoptimize the transport, which must not happen just before the first real request. The second cluster has only
+     * standalone bidders, which take the requests whenever the embedded one cannot.
      */
-    private int runGatewayStages(NodeContext context, NodeProcess process, Durability durability, WarmUpTraffic traffic)
+    private int runGatewayStages(
+            NodeContext context,
+            NodeProcess process,
+            Durability durability,
+            boolean embedsBidder,
+            WarmUpTraffic traffic)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         Duration quarter = duration.dividedBy(4);
         int roundCount = runGatewayStage(
-                context, process, durability, traffic, new Stage(WarmUpCluster.DEADLINE, quarter, minRoundCount));
+                context,
+                process,
+                durability,
+                traffic,
+                new Stage(WarmUpCluster.DEADLINE, quarter, minRoundCount, embedsBidder));
         if (isCancelled) {
             return roundCount;
         }
         // Any earlier, this would slow down the recovery of the gateway's money.
         Future<?> heapTouch = HeapSizer.startTouching(quarter.multipliedBy(2), () -> isCancelled);
         for (Stage stage : List.of(
-                new Stage(SHORT_DEADLINE, quarter.multipliedBy(2), 1),
-                new Stage(WarmUpCluster.DEADLINE, duration, 1))) {
+                new Stage(SHORT_DEADLINE, quarter.multipliedBy(2), 1, /* embedsBidder= */ false),
+                new Stage(WarmUpCluster.DEADLINE, duration, 1, embedsBidder))) {
             if (!isCancelled) {
                 roundCount += runGatewayStage(context, process, durability, traffic, stage);
             }
@@ -198,7 +215,7 @@ public final class WarmUp {
                         traffic.campaigns(),
                         durability,
                         stage.deadline(),
-                        BIDDER_COUNT,
+                        stage.embedsBidder(),
                         /* pricerJar= */ null,
                         receipts::startLog);
                 var gateway = new GatewayNode(

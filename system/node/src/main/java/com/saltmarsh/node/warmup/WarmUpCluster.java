@@ -10,6 +10,7 @@ import com.saltmarsh.node.bidder.BidderNode;
 import com.saltmarsh.node.bidder.PricerJar;
 import com.saltmarsh.node.gateway.CellNode;
 import com.saltmarsh.protocol.Timeouts;
+import com.saltmarsh.protocol.bidder.IndexMatcher;
 import com.saltmarsh.protocol.cell.CellConfig;
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -45,6 +46,8 @@ final class WarmUpCluster implements AutoCloseable {
     /** Long enough for interpreted code on a busy machine to bid. */
     static final Duration DEADLINE = Duration.ofMillis(500);
 
+    private static final int EMBEDDED_WITNESS_COUNT = 3;
+
     private final NodeContext nodeContext;
     private final Transport transport;
     private final MemoryWallet wallet;
@@ -62,7 +65,7 @@ final class WarmUpCluster implements AutoCloseable {
             List<Campaign> campaigns,
             Durability durability,
             Duration deadline,
-            int bidderCount,
+            boolean embedsBidder,
             @Nullable PricerJar pricerJar,
             BiFunction<Executor, LogListener, ReceiptLog> logFactory)
             throws IOException {
@@ -82,8 +85,13 @@ final class WarmUpCluster implements AutoCloseable {
         var terms = new LeaseTerms(
                 createIdentity(Role.GATEWAY, peerAddress), durability, GrantMode.MEMORY, WitnessPolicy.DEFAULT);
         cell = new CellNode(
-                createContext(), new CellConfig(terms, deadline, TIMEOUTS), logFactory, /* embeddedMatcher= */ null);
+                createContext(),
+                new CellConfig(terms, deadline, TIMEOUTS),
+                logFactory,
+                embedsBidder ? new IndexMatcher(/* tieSeed= */ 1) : null);
         cell.joinCluster();
+        // Two standalone bidders are the witness of each other.
+        int bidderCount = embedsBidder ? EMBEDDED_WITNESS_COUNT : 2;
         for (int index = 0; index < bidderCount; index++) {
             String name = "bidder-" + index;
             bidders.add(new BidderNode(

@@ -38,6 +38,10 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
                      {"id": "4", "banner": {"w": 300, "h": 250},
                       "pmp": {"private_auction": 1, "deals": [{"id": "warm-up", "bidfloor": 0.0125}]}}]}""",
             "{\"id\":\"a\"," + BANNER + "}",
+            // The campaigns of this domain tie at the floor, so the match samples them.
+            """
+            {"id":"a","site":{"page":"http://on-demand.example:80?a"},
+             "imp":[{"id":"1","bidfloor":1.2,"banner":{"w":300,"h":250}}]}""",
             // The first conversion to Punycode loads tables for 30 ms.
             "{\"id\":\"a\",\"badv\":[" + "\"Bücher.中国\",\"https://a.example/\",".repeat(32) + "\"\"]," + "\"bcat\":["
                     + "\"É\",".repeat(64) + "\"\"]," + BANNER + "}",

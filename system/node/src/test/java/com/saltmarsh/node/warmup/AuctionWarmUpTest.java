@@ -13,7 +13,7 @@ class AuctionWarmUpTest {
     }
 
     @Test
-    void runsNoAuctionOnceTheBidderServes() {
+    void runsNoAuctionOnceCancelled() {
         assertThat(AuctionWarmUp.runAuctions(traffic, () -> true)).isZero();
     }
 }

@@ -21,6 +21,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,9 +30,9 @@ class WarmUpClusterTest {
     private static final int ROUND_COUNT = 4;
 
     @ParameterizedTest
-    @CsvSource({"LOCAL, false", "QUORUM, true"})
-    void takesEveryPathAndLeavesNodeMetricsUntouched(Durability durability, boolean isHttps, @TempDir Path secrets)
-            throws Exception {
+    @CsvSource({"LOCAL, false, true", "QUORUM, true, false"})
+    void takesEveryPathAndLeavesNodeMetricsUntouched(
+            Durability durability, boolean isHttps, boolean embedsBidder, @TempDir Path secrets) throws Exception {
         SecretsDirectory.initialize(secrets);
         var loop = EventLoops.createLoop("test");
         var workerLoop = EventLoops.createLoop("worker");
@@ -56,7 +57,7 @@ class WarmUpClusterTest {
                 traffic.campaigns(),
                 durability,
                 WarmUpCluster.DEADLINE,
-                WarmUp.BIDDER_COUNT,
+                embedsBidder,
                 /* pricerJar= */ null,
                 DiscardingReceiptLog::new)) {
             NodeContext context = cluster.createContext();
@@ -81,6 +82,10 @@ class WarmUpClusterTest {
                     List.of("bidder", "cell", "on_demand", "no-match", "test", "400", "401", "413", "415")) {
                 assertThat(metrics).containsPattern("=\"" + label + "\"} [1-9]");
             }
+            assertThat(Pattern.compile("embedded_auctions_total [1-9]")
+                            .matcher(metrics)
+                            .find())
+                    .isEqualTo(embedsBidder);
             assertThat(nodeContext.registry().scrape()).isEmpty();
         } finally {
             workerLoop.shutdownGracefully();
