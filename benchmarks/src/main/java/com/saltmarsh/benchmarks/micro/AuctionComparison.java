@@ -19,7 +19,7 @@ import java.util.function.ToDoubleFunction;
 public final class AuctionComparison {
     private static final int ROUND_COUNT = Integer.getInteger("rounds", 21);
     private static final int WARM_UP_ROUND_COUNT = 20;
-    private static final String CASE_NAMES = System.getProperty("cases", "warm,parse,cold_32,cold_8,cascade");
+    private static final String CASE_NAMES = System.getProperty("cases", "warm,parse,socket,cold_32,cold_8,cascade");
 
     private AuctionComparison() {}
 

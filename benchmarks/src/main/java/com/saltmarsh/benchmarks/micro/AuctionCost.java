@@ -11,6 +11,13 @@ import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.concurrent.locks.LockSupport;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,6 +71,7 @@ public final class AuctionCost implements ToDoubleFunction<String> {
             case "warm" -> measureMicros(1, batch.length, /* isCold= */ false);
             case "cold_32" -> measureMicros(1, 32, /* isCold= */ true);
             case "cold_8" -> measureMicros(1, 8, /* isCold= */ true);
+            case "socket" -> measureMicrosBetweenSystemCalls();
             case "cascade" -> {
                 exhaustCampaigns();
                 yield measureMicros(CASCADE_CANDIDATE_COUNT, batch.length, /* isCold= */ false);
@@ -141,6 +149,29 @@ public final class AuctionCost implements ToDoubleFunction<String> {
             }
         }
         return totalNanos / 1e3 / batchSize / batchCount;
+    }
+
+    /** Sends each request through a loopback connection, as a worker receives it, and times only the auction. */
+    private double measureMicrosBetweenSystemCalls() {
+        int requestCount = 4000;
+        long totalNanos = 0;
+        ByteBuffer buffer = ByteBuffer.allocateDirect(1024);
+        try (var server = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                var client = SocketChannel.open(server.getLocalAddress());
+                var accepted = server.accept()) {
+            client.setOption(StandardSocketOptions.TCP_NODELAY, true);
+            for (int count = 0; count < requestCount; count++) {
+                client.write(buffer.clear());
+                accepted.read(buffer.clear());
+                if (count % 8 == 0) {
+                    LockSupport.parkNanos(1000);
+                }
+                totalNanos += measureBatchNanos(1, 1);
+            }
+        } catch (IOException | InvalidRequestException exception) {
+            throw new IllegalStateException(exception);
+        }
+        return totalNanos / 1e3 / requestCount;
     }
 
     private long measureBatchNanos(int batchSize, int candidateLimit) throws InvalidRequestException {
