@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
  * 5,000 calls of a method, also with cached profiles, and a {@link WarmUpCluster} would need seconds for those.
  */
 final class AuctionWarmUp {
-    private static final int ROUND_COUNT = 26;
+    private static final int ROUND_COUNT = 30;
     private static final int CANDIDATE_LIMIT = 16;
 
     /** One winner in this many lists runners-up, and one in this many meets a write. */

@@ -55,6 +55,7 @@ public final class WalletWarmUp implements Connection {
 
     private static final int CANDIDATE_COUNT = 16;
     private static final long TERM = 1;
+    private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final Queue<Command> uncommittedCommands = new ArrayDeque<>();
     private final WalletReplica replica = new WalletReplica(
@@ -113,9 +114,9 @@ public final class WalletWarmUp implements Connection {
         // The wallet refuses the exhausted candidates, and all of the second request.
         deliverMessage(new GrantBatch(
                 leaseId,
-                TimeUnit.MINUTES.toNanos(1),
+                TIMEOUT_NANOS,
                 List.of(
-                        new GrantRequest(streamId, index, candidates),
+                        new GrantRequest(streamId, index, candidates, TIMEOUT_NANOS),
                         new GrantRequest(streamId, index + 1, candidates))));
         deliverMessage(
                 new PendingBatch(leaseId, index, List.of(new Receipt(streamId, index, index, priceMicros, 0, "", ""))));

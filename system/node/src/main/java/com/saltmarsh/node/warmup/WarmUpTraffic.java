@@ -23,6 +23,9 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
 
     private static final int MAX_ON_DEMAND_PRICES = 120;
 
+    /** So high that no campaign of the {@link SyntheticMarket} outbids the cascade. */
+    private static final long MAX_ON_DEMAND_PRICE_MICROS = 20_000;
+
     private static final Creative BANNER_CREATIVE = new Creative(
             "banner", Creative.Format.BANNER, 300, 250, 0, "", "<a href=\"é\">", "b.example", List.of("IAB1"));
     private static final String BANNER = "\"imp\":[{\"id\":\"1\",\"banner\":{\"w\":300,\"h\":250}}]";
@@ -41,7 +44,7 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
             // The campaigns of this domain tie at the floor, so the match samples them.
             """
             {"id":"a","site":{"page":"http://on-demand.example:80?a"},
-             "imp":[{"id":"1","bidfloor":1.2,"banner":{"w":300,"h":250}}]}""",
+             "imp":[{"id":"1","bidfloor":30,"banner":{"w":300,"h":250}}]}""",
             // The first conversion to Punycode loads tables for 30 ms.
             "{\"id\":\"a\",\"badv\":[" + "\"Bücher.中国\",\"https://a.example/\",".repeat(32) + "\"\"]," + "\"bcat\":["
                     + "\"É\",".repeat(64) + "\"\"]," + BANNER + "}",
@@ -73,7 +76,7 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
         var onDemandTargeting = new Targeting(List.of(), List.of(), List.of("on-demand.example"), List.of(), List.of());
         for (int index = 0; index < ON_DEMAND_CAMPAIGN_COUNT; index++) {
             Campaign campaign = createBannerCampaign(
-                    "on-demand-" + index, onDemandTargeting, 2L * ON_DEMAND_CAMPAIGN_COUNT - index);
+                    "on-demand-" + index, onDemandTargeting, MAX_ON_DEMAND_PRICE_MICROS - index);
             // Every other budget is too small for any slice.
             long priceCount = index % 2 == 0 ? 1 : MAX_ON_DEMAND_PRICES;
             campaigns.add(campaign.withBudgetMicros(priceCount * campaign.bidPriceMicros()));
