@@ -137,10 +137,14 @@ public final class CellNode implements AutoCloseable {
         return driver.readState(cell::isReady);
     }
 
-    /** Also returns once {@code isCancelled} holds. */
+    /** Waits for the embedded bidder too, if there is one. Also returns once {@code isCancelled} holds. */
     public void waitUntilReady(Duration timeout, BooleanSupplier isCancelled)
             throws InterruptedException, TimeoutException {
-        driver.waitUntil(() -> cell.isReady() || isCancelled.getAsBoolean(), timeout, "the cell was ready");
+        driver.waitUntil(
+                () -> (cell.isReady() && (embeddedMatcher == null || cell.getEmbeddedState() == EmbeddedState.SERVING))
+                        || isCancelled.getAsBoolean(),
+                timeout,
+                "the cell was ready");
     }
 
     /** Stops bidding, and blocks until the lease is closed. */

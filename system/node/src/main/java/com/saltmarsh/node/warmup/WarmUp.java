@@ -219,7 +219,7 @@ public final class WarmUp {
                         /* pricerJar= */ null,
                         receipts::startLog);
                 var gateway = new GatewayNode(
-                        cluster.createContext(),
+                        cluster.getGatewayContext(),
                         cluster.getCell(),
                         process.getWorkerLoops(context.loop()),
                         binding,

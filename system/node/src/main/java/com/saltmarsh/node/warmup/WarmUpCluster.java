@@ -57,6 +57,7 @@ final class WarmUpCluster implements AutoCloseable {
     /** Bound, but not listening. It stands for a dead replica, whose redials would otherwise deoptimize the transport. */
     private final Socket refusingSocket = new Socket();
 
+    private final NodeContext gatewayContext;
     private final CellNode cell;
     private final List<BidderNode> bidders = new ArrayList<>();
 
@@ -84,8 +85,9 @@ final class WarmUpCluster implements AutoCloseable {
         peerAddress = new Address(ANY_LOOPBACK_PORT.host(), peerSocket.getPort());
         var terms = new LeaseTerms(
                 createIdentity(Role.GATEWAY, peerAddress), durability, GrantMode.MEMORY, WitnessPolicy.DEFAULT);
+        gatewayContext = createContext();
         cell = new CellNode(
-                createContext(),
+                gatewayContext,
                 new CellConfig(terms, deadline, TIMEOUTS),
                 logFactory,
                 embedsBidder ? new IndexMatcher(/* tieSeed= */ 1) : null);
@@ -123,8 +125,12 @@ final class WarmUpCluster implements AutoCloseable {
         return cell;
     }
 
+    NodeContext getGatewayContext() {
+        return gatewayContext;
+    }
+
     /** Returns a context whose metrics and events reach no operator. */
-    NodeContext createContext() {
+    private NodeContext createContext() {
         return new NodeContext(
                 nodeContext.loop(),
                 transport,

@@ -75,8 +75,8 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
 
         var onDemandTargeting = new Targeting(List.of(), List.of(), List.of("on-demand.example"), List.of(), List.of());
         for (int index = 0; index < ON_DEMAND_CAMPAIGN_COUNT; index++) {
-            Campaign campaign = createBannerCampaign(
-                    "on-demand-" + index, onDemandTargeting, MAX_ON_DEMAND_PRICE_MICROS - index);
+            Campaign campaign =
+                    createBannerCampaign("on-demand-" + index, onDemandTargeting, MAX_ON_DEMAND_PRICE_MICROS - index);
             // Every other budget is too small for any slice.
             long priceCount = index % 2 == 0 ? 1 : MAX_ON_DEMAND_PRICES;
             campaigns.add(campaign.withBudgetMicros(priceCount * campaign.bidPriceMicros()));

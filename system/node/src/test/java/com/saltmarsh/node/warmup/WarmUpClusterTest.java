@@ -60,7 +60,7 @@ class WarmUpClusterTest {
                 embedsBidder,
                 /* pricerJar= */ null,
                 DiscardingReceiptLog::new)) {
-            NodeContext context = cluster.createContext();
+            NodeContext context = cluster.getGatewayContext();
             var gateway = new GatewayNode(
                     context,
                     cluster.getCell(),

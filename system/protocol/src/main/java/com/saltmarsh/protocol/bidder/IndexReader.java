@@ -60,7 +60,9 @@ public sealed class IndexReader implements RequestMatcher permits IndexMatcher {
     @Override
     public boolean tryReserveBids(BidRequest request, List<StoredBid> storedBids) {
         filledSlots.clear();
-        for (int impressionIndex = 0; !storedBids.isEmpty() && impressionIndex < request.impressions().size(); impressionIndex++) {
+        for (int impressionIndex = 0;
+                !storedBids.isEmpty() && impressionIndex < request.impressions().size();
+                impressionIndex++) {
             Impression impression = request.impressions().get(impressionIndex);
             Candidate candidate = StoredBid.findCandidate(storedBids, impression.id());
             if (candidate != null && impression.video.podId != Spans.EMPTY) {
