@@ -16,7 +16,7 @@ final class PricingCache {
     private static final int FIELD_COUNT = 4;
 
     private final Catalog catalog;
-    private final LongColumn values = new LongColumn();
+    private final LongColumn values = LongColumn.createWithLargePages();
 
     PricingCache(Catalog catalog) {
         this.catalog = catalog;

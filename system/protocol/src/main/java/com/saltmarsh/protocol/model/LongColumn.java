@@ -8,29 +8,45 @@ import java.util.Arrays;
 /** An unbounded array of longs, initially zero. Pages are copied on write, so {@link #copy} costs one pointer a page. */
 public final class LongColumn implements Writable {
     /** Small, so that random writes after a copy take seconds to clone every page. See journal/wallet-scale.md. */
-    private static final int PAGE_SHIFT = 7;
+    private static final int SMALL_PAGE_SHIFT = 7;
 
-    private static final int PAGE_SIZE = 1 << PAGE_SHIFT;
-    private static final long[] ZERO_PAGE = new long[PAGE_SIZE];
+    private static final int LARGE_PAGE_SHIFT = 12;
+    private static final long[] ZERO_PAGE = new long[1 << LARGE_PAGE_SHIFT];
 
+    private final int pageShift;
+    private final int pageSize;
     private long[][] pages = {};
     private boolean[] isOwned = {};
     private int pageCount;
 
+    public LongColumn() {
+        this(SMALL_PAGE_SHIFT);
+    }
+
+    private LongColumn(int pageShift) {
+        this.pageShift = pageShift;
+        this.pageSize = 1 << pageShift;
+    }
+
+    /** Returns a column whose page table stays in the CPU's cache, for the few tables that every report reads. */
+    public static LongColumn createWithLargePages() {
+        return new LongColumn(LARGE_PAGE_SHIFT);
+    }
+
     public long get(int index) {
-        int pageIndex = index >> PAGE_SHIFT;
-        return pageIndex < pages.length ? pages[pageIndex][index & (PAGE_SIZE - 1)] : 0;
+        int pageIndex = index >> pageShift;
+        return pageIndex < pages.length ? pages[pageIndex][index & (pageSize - 1)] : 0;
     }
 
     public void set(int index, long value) {
-        getOwnedPage(index >> PAGE_SHIFT)[index & (PAGE_SIZE - 1)] = value;
+        getOwnedPage(index >> pageShift)[index & (pageSize - 1)] = value;
     }
 
     /** Returns the new value. */
     public long add(int index, long delta) {
-        long[] page = getOwnedPage(index >> PAGE_SHIFT);
-        long value = Math.addExact(page[index & (PAGE_SIZE - 1)], delta);
-        page[index & (PAGE_SIZE - 1)] = value;
+        long[] page = getOwnedPage(index >> pageShift);
+        long value = Math.addExact(page[index & (pageSize - 1)], delta);
+        page[index & (pageSize - 1)] = value;
         return value;
     }
 
@@ -46,17 +62,17 @@ public final class LongColumn implements Writable {
             Arrays.fill(pages, capacity, pages.length, ZERO_PAGE);
             isOwned = Arrays.copyOf(isOwned, pages.length);
         }
-        pages[pageIndex] = pages[pageIndex].clone();
+        pages[pageIndex] = Arrays.copyOf(pages[pageIndex], pageSize);
         isOwned[pageIndex] = true;
         return pages[pageIndex];
     }
 
     public void forEachNonZero(Amounts.Visitor visitor) {
         for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
-            for (int offset = 0; offset < PAGE_SIZE && pages[pageIndex] != ZERO_PAGE; offset++) {
+            for (int offset = 0; offset < pageSize && pages[pageIndex] != ZERO_PAGE; offset++) {
                 long value = pages[pageIndex][offset];
                 if (value != 0) {
-                    visitor.visit(pageIndex * PAGE_SIZE + offset, value);
+                    visitor.visit(pageIndex * pageSize + offset, value);
                 }
             }
         }
@@ -64,7 +80,7 @@ public final class LongColumn implements Writable {
 
     /** Returns an independent copy, which may be handed to another thread. */
     public LongColumn copy() {
-        var copy = new LongColumn();
+        var copy = new LongColumn(pageShift);
         copy.pages = pages.clone();
         copy.pageCount = pageCount;
         copy.isOwned = new boolean[pages.length];
@@ -74,20 +90,32 @@ public final class LongColumn implements Writable {
 
     @Override
     public void write(WireWriter output) {
-        output.writeInt(pageCount * PAGE_SIZE);
-        for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
-            for (long value : pages[pageIndex]) {
-                output.writeLong(value);
-            }
+        int size = pageCount * pageSize;
+        while (size > 0 && get(size - 1) == 0) {
+            size--;
+        }
+        output.writeInt(size);
+        for (int index = 0; index < size; index++) {
+            output.writeLong(get(index));
         }
     }
 
     public static LongColumn read(WireReader input) {
-        var column = new LongColumn();
+        return new LongColumn().readValues(input);
+    }
+
+    public static LongColumn readWithLargePages(WireReader input) {
+        return createWithLargePages().readValues(input);
+    }
+
+    private LongColumn readValues(WireReader input) {
         int size = input.readCount();
         for (int index = 0; index < size; index++) {
-            column.set(index, input.readLong());
+            long value = input.readLong();
+            if (value != 0) {
+                set(index, value);
+            }
         }
-        return column;
+        return this;
     }
 }
