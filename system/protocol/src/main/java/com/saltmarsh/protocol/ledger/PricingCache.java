@@ -31,6 +31,11 @@ final class PricingCache {
                 values.get(offset + BID_PRICE), values.get(offset + MAX_PRICE), values.get(offset + ACTIVE_UNTIL));
     }
 
+    /** Overwrites {@code scratch}. */
+    void prefetchPricings(int[] campaignIndexes, int count, long[] scratch) {
+        values.gatherValues(campaignIndexes, count, FIELD_COUNT, MAX_PRICE, scratch);
+    }
+
     /** Must follow each change of the campaign's definition. */
     void updatePricing(int campaignIndex) {
         CampaignDefinition definition = catalog.getEntry(campaignIndex).definition();

@@ -38,6 +38,20 @@ public final class LongColumn implements Writable {
         return pageIndex < pages.length ? pages[pageIndex][index & (pageSize - 1)] : 0;
     }
 
+    /**
+     * Sets {@code output[i]} to the value at {@code indexes[i] * stride + offset}, for each {@code i} below {@code count}. The
+     * loop is so short that the processor overlaps its cache misses.
+     */
+    public void gatherValues(int[] indexes, int count, int stride, int offset, long[] output) {
+        long[][] table = pages;
+        int shift = pageShift;
+        int mask = pageSize - 1;
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position] * stride + offset;
+            output[position] = index >> shift < table.length ? table[index >> shift][index & mask] : 0;
+        }
+    }
+
     public void set(int index, long value) {
         getOwnedPage(index >> pageShift)[index & (pageSize - 1)] = value;
     }
