@@ -3,10 +3,12 @@ package com.saltmarsh.admin;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.LedgerView;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +18,8 @@ final class DeliveryMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DeliveryMonitor.class);
     private static final int SAMPLE_COUNT = 5;
 
-    private record Sample(long timeNanos, Accounts accounts) {}
+    /** It keeps only the spend, which is a twelfth of the accounts. */
+    private record Sample(long timeNanos, long[] spentMicros) {}
 
     private final LedgerClient ledgerClient;
     private final Clock clock;
@@ -30,13 +33,14 @@ final class DeliveryMonitor {
     /** A replica that is catching up has no sample, because its spend grows faster than the cluster's. */
     void takeSample() {
         try {
-            var sample = new Sample(
-                    clock.getNanos(),
-                    ledgerClient
-                            .readLedger(LedgerView::captureQuerySnapshot)
-                            .campaigns()
-                            .accounts());
-            addSample(sample);
+            long timeNanos = clock.getNanos();
+            LedgerSnapshot.Campaigns campaigns =
+                    ledgerClient.readLedger(LedgerView::captureQuerySnapshot).campaigns();
+            addSample(new Sample(
+                    timeNanos,
+                    IntStream.range(0, campaigns.catalog().size())
+                            .mapToLong(index -> campaigns.accounts().get(index, Accounts.Field.SPENT))
+                            .toArray()));
         } catch (HttpProblem _) {
             clearSamples();
         } catch (RuntimeException exception) {
@@ -62,7 +66,7 @@ final class DeliveryMonitor {
         Sample oldest = samples.peekFirst();
         long intervalNanos = oldest == null ? 0 : clock.getNanos() - oldest.timeNanos();
         return oldest == null || intervalNanos <= 0
-                ? new DeliveryView(accounts, accounts, 0, clock.getEpochMillis())
-                : new DeliveryView(accounts, oldest.accounts(), intervalNanos, clock.getEpochMillis());
+                ? new DeliveryView(accounts, new long[0], 0, clock.getEpochMillis())
+                : new DeliveryView(accounts, oldest.spentMicros(), intervalNanos, clock.getEpochMillis());
     }
 }

@@ -9,10 +9,10 @@ import java.util.Locale;
 /**
  * The state and the spend rate of every campaign at one moment.
  *
- * @param earlierAccounts the accounts {@code intervalNanos} ago
+ * @param earlierSpentMicros the spend of the campaigns that existed {@code intervalNanos} ago
  * @param intervalNanos 0 if there is no earlier sample
  */
-record DeliveryView(Accounts accounts, Accounts earlierAccounts, long intervalNanos, long nowMillis) {
+record DeliveryView(Accounts accounts, long[] earlierSpentMicros, long intervalNanos, long nowMillis) {
     /** Whether a campaign can bid, or the first reason why it cannot. */
     enum State {
         ENDED,
@@ -30,12 +30,19 @@ record DeliveryView(Accounts accounts, Accounts earlierAccounts, long intervalNa
         return accounts.get(index, Field.SPENT);
     }
 
+    private long getEarlierSpentMicros(int index) {
+        if (intervalNanos == 0) {
+            return getSpentMicros(index);
+        }
+        return index < earlierSpentMicros.length ? earlierSpentMicros[index] : 0;
+    }
+
     long getBudgetMicros(int index) {
         return accounts.get(index, Field.REQUESTED_BUDGET);
     }
 
     long getMicrosPerSecond(int index) {
-        long recentMicros = getSpentMicros(index) - earlierAccounts.get(index, Field.SPENT);
+        long recentMicros = getSpentMicros(index) - getEarlierSpentMicros(index);
         return recentMicros <= 0 ? 0 : Math.round(recentMicros * 1e9 / intervalNanos);
     }
 
@@ -71,7 +78,7 @@ record DeliveryView(Accounts accounts, Accounts earlierAccounts, long intervalNa
             return false;
         }
         // A fixed-price deal can cost less than the bid price.
-        long earlierUnspentMicros = getBudgetMicros(index) - earlierAccounts.get(index, Field.SPENT);
+        long earlierUnspentMicros = getBudgetMicros(index) - getEarlierSpentMicros(index);
         boolean spendsRemainder = campaign.hasDeals()
                 && unspentMicros > 0
                 && unspentMicros < earlierUnspentMicros
