@@ -9,3 +9,6 @@ batches and measured admission hold on such a network? The smallest fleet that g
 
 The rule, fixed in advance: the path with the higher share of good answers over all callers is the default. The paths alternate every 4 s in one
 run, and the first second after each switch is left out. Callers whose send lag has a p99 under 3 ms in the preceding relay run count as qualified.
+
+A second question, written after the first run: a request passes between threads four times, and each wake-up can wait for the host. At 7,800 requests/s,
+is a gateway with four CPUs better off without workers? Half of the gateways run without them under fixed routing, and then the other half.
