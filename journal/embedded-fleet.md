@@ -31,13 +31,13 @@ Shared virtual machines behind user-space tunnels: 3 replicas, 8 gateways and 13
 | Cascade | **Embedded** | 12 | **24.8%** | 21.9% | 1.0% | 15% | 12.0 |
 | | Standalone | 12 | 11.7% | 25.8% | 0.2% | 41% | 11.8 |
 
-- The relay, a minute earlier, had 78% within 10 ms. The six qualified callers had 93% there, and 48% good answers in the whole run of Saltmarsh,
+- The relay, a minute earlier, had 78% within 10 ms. The six qualified callers had 93% there, and 47% good answers in the whole run of Saltmarsh,
   cascade included. One of them had a send lag of 18 ms by then, so **qualifying a caller once is not enough**. The record was not split by caller and path.
 - P1, P4, answers, accounting and exhaustion passed for 7.5 million requests. The leader kept its term. Gateways refused under 1%, against 24% before
   measured admission ([time-profile.md](time-profile.md), on another fleet).
 - **P5 failed:** the cascade missed 11% of the run's impressions, 282,000 of them as `budget` no-bids. The switches may have made it worse, because
   the path that goes idle keeps its slices and its refusals are out of date. A cascade on one path alone was not run.
-- Over both paths, the timed-out requests were waiting for the sync (32%), a witness (20%), a bidder (20%), the write of the response (19%) or a grant (7%).
+- Over both paths, the timed-out requests were waiting for the sync (32%), a witness (22%), a bidder (20%), the write of the response (19%) or a grant (7%).
   A sync took 0.7 to 1.8 ms on average, so those requests had lost most of their time earlier.
 - A gateway's machine used 1.3 to 2.3 CPUs, of which the JVM had 0.6 to 1.1. The embedded path took 5 to 20% more of the gateway's JVM on most machines.
 
