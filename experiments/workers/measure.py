@@ -42,10 +42,13 @@ def read_thread_times(nodes: list[dict]) -> collections.Counter:
     return times
 
 
-def read_bid_count(gateway: dict, manifest: dict) -> float:
+def read_counters(gateway: dict, manifest: dict) -> collections.Counter:
+    """Returns the gateway's bids, and its timeouts by stage."""
     request = urllib.request.Request(gateway["http_url"] + "/metrics", headers={"Authorization": "Bearer " + manifest["admin_token"]})
     metrics = urllib.request.urlopen(request, context=ssl._create_unverified_context()).read().decode()
-    return sum(map(float, re.findall(r"^saltmarsh_gateway_bids_total\S* (\S+)", metrics, re.MULTILINE)))
+    counters = collections.Counter({stage: float(count) for stage, count in re.findall(r'timeouts_total\{stage="(\w+)"} (\S+)', metrics)})
+    counters["bids"] = sum(map(float, re.findall(r"^saltmarsh_gateway_bids_total\S* (\S+)", metrics, re.MULTILINE)))
+    return counters
 
 
 def run_client(rate: str, seconds: str, url: str, options: argparse.Namespace, token: str) -> str:
@@ -80,14 +83,15 @@ def run_step(step: str, options: argparse.Namespace, manifest: dict) -> None:
     load_agent = [JAVA_BIN / "jcmd", str(gateway["pid"]), "JVMTI.agent_load", os.environ.get("ASYNC_PROFILER", "")]
     if profile:
         subprocess.run([*load_agent, f'"start,{profile}"'], stdout=subprocess.DEVNULL)
-    bid_count = read_bid_count(gateway, manifest)
+    counters = read_counters(gateway, manifest)
     before = read_thread_times(manifest["nodes"])
     result = run_client(rate, seconds, gateway["http_url"], options, manifest["bid_token"])
     times = read_thread_times(manifest["nodes"]) - before
     if profile:
         subprocess.run([*load_agent, f'"stop,collapsed,threads,file={options.directory}/profile.txt"'], stdout=subprocess.DEVNULL)
     answer_count = int(re.search(r"answers=(\d+)", result)[1]) * float(seconds)
-    print(rate, result.strip(), f"gateway_bids={(read_bid_count(gateway, manifest) - bid_count) / float(seconds):.0f}", "|", *(f"{group}={nanos / answer_count / 1000:.3g}" for group, nanos in sorted(times.items())), flush=True)
+    counters = read_counters(gateway, manifest) - counters
+    print(rate, result.strip(), *(f"{name}={count / float(seconds):.0f}" for name, count in counters.items()), "|", *(f"{group}={nanos / answer_count / 1000:.3g}" for group, nanos in sorted(times.items())), flush=True)
 
 
 def main() -> None:

@@ -23,8 +23,8 @@ final class WorkerLoops {
         return List.copyOf(loops);
     }
 
-    /** The other CPUs are for the cell's thread, the log's writer, the collector and the kernel's network work. */
+    /** One CPU is for the cell's thread. Fewer workers would leave CPUs idle in overload, when most work is refusals. */
     static int computeWorkerCount(int cpuCount) {
-        return Math.min(MAX_WORKER_COUNT, cpuCount * 2 / 3);
+        return Math.min(MAX_WORKER_COUNT, cpuCount - 1);
     }
 }

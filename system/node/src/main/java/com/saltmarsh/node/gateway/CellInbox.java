@@ -37,7 +37,7 @@ final class CellInbox {
     /** When the scheduled collection is due. Written before {@link #isScheduled} is set. */
     private volatile long dueNanos;
 
-    /** {@code workerWaitNanos} supplies the recent mean time from a request's arrival until its worker reads it. */
+    /** {@code workerWaitNanos} supplies the mean of {@link WorkerAdmission#getAffordableDelayNanos}. */
     CellInbox(CellNode cell, LongSupplier workerWaitNanos) {
         this.cell = cell;
         this.workerWaitNanos = workerWaitNanos;

@@ -33,6 +33,7 @@ final class Responder {
     private final EventLoop loop;
     private final BidRenderer renderer;
     private final BidMetrics.Recorder metrics;
+    private final WorkerAdmission admission;
     private final Consumer<WorkerRequest> resultSender;
     private final OpenRequests openRequests;
 
@@ -46,10 +47,16 @@ final class Responder {
     private boolean isPollScheduled;
 
     /** {@code resultSender} returns a request to the cell, with its {@link WorkerRequest#deliveryResult}. */
-    Responder(EventLoop loop, BidRenderer renderer, BidMetrics.Recorder metrics, Consumer<WorkerRequest> resultSender) {
+    Responder(
+            EventLoop loop,
+            BidRenderer renderer,
+            BidMetrics.Recorder metrics,
+            WorkerAdmission admission,
+            Consumer<WorkerRequest> resultSender) {
         this.loop = loop;
         this.renderer = renderer;
         this.metrics = metrics;
+        this.admission = admission;
         this.resultSender = resultSender;
         openRequests = new OpenRequests(loop, this::expireRequests);
     }
@@ -75,7 +82,10 @@ final class Responder {
             switch (request.answer) {
                 case Delivery delivery -> deliverBids(request, delivery);
                 case NoBidReason reason -> sendNoBid(takeExchange(request), reason);
-                case RequestStage stage -> sendTimeout(takeExchange(request), stage);
+                case RequestStage stage -> {
+                    recordMiss(request, stage);
+                    sendTimeout(takeExchange(request), stage);
+                }
                 case String error -> sendRejection(takeExchange(request), error);
                 case null, default -> throw new IllegalStateException("answer=" + request.answer + " is unknown");
             }
@@ -98,6 +108,13 @@ final class Responder {
         exchange.sendError(400, error);
         metrics.recordRefusal(400);
         metrics.recordLatency(exchange.getArrivalNanos());
+    }
+
+    /** A short {@code tmax} and a late grant are no signs of this gateway's load. */
+    private void recordMiss(WorkerRequest request, RequestStage stage) {
+        if (request.hasWholeDeadline && stage != RequestStage.GRANT) {
+            admission.recordMiss();
+        }
     }
 
     private BidExchange takeExchange(WorkerRequest request) {
@@ -167,6 +184,7 @@ final class Responder {
                 deliverBids(request, getDelivery(request));
             }
             if (!request.isAnswered()) {
+                recordMiss(request, RequestStage.RESPONSE);
                 sendNoBid(takeExchange(request), NoBidReason.TIMEOUT);
             }
         }

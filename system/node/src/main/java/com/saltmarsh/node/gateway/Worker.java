@@ -45,7 +45,8 @@ final class Worker implements BidHandler {
         ranker = new WorkerRanker(cell, listener);
         tmaxScanner = new TmaxScanner(cell.getDeadline());
         cellBatcher = new Batcher<>(loop, pool.inbox::addBatch);
-        responder = new Responder(loop, new BidRenderer(pool.templates, listener), metrics, cellBatcher::addItem);
+        responder = new Responder(
+                loop, new BidRenderer(pool.templates, listener), metrics, admission, cellBatcher::addItem);
         answerBatcher = new Batcher<>(
                 cell.getLoop(), answers -> loop.execute(Halt.guardTask(() -> responder.writeAnswers(answers))));
     }

@@ -3,7 +3,7 @@ package com.saltmarsh.node.gateway;
 /**
  * Decides from a request's measured wait whether its worker takes it. After a stall, nearly every request that can still
  * be in time is admitted. The longer requests keep waiting, the lower the limit, so in overload the wait settles at a
- * fifth of the deadline. See journal/worker-admission.md.
+ * fifth of the deadline, and lower if admitted requests time out. See journal/worker-admission.md.
  */
 final class WorkerAdmission {
     /** The limit is this share of the deadline, less {@link #MEAN_WAIT_MULTIPLE} times the mean wait. */
@@ -18,13 +18,26 @@ final class WorkerAdmission {
     /** Of the time between two requests, the part above this share of the deadline counts as time without a queue. */
     private static final double MAX_SAMPLE_SHARE = 0.05;
 
+    /** The limit is at its minimum if this share of the admitted requests times out. */
+    private static final double MAX_MISS_SHARE = 0.08;
+
+    /** The time constant of that share, in deadlines. The timeouts of one stall raise it by about 0.02. */
+    private static final int MISS_PERIOD_DEADLINES = 50;
+
+    /** Added to the count of admitted requests, so that a few timeouts at a low rate have little effect. */
+    private static final int PRIOR_ADMITTED_COUNT = 100;
+
     private final double deadlineNanos;
     private long lastRequestNanos;
     private double meanWaitNanos;
     private double meanReadWaitNanos;
 
-    /** A copy of {@link #meanReadWaitNanos} that changes rarely, for other threads. */
-    private volatile long sharedReadWaitNanos;
+    // Both counts decay.
+    private double admittedCount;
+    private double missCount;
+
+    /** See {@link #getAffordableDelayNanos}. It is written only when it changes by an eighth. */
+    private volatile long affordableDelayNanos;
 
     WorkerAdmission(long deadlineNanos, long nowNanos) {
         this.deadlineNanos = (double) deadlineNanos;
@@ -47,15 +60,27 @@ final class WorkerAdmission {
         double waitNanos = (double) (readWaitNanos + cellDelayNanos);
         meanWaitNanos = meanWaitNanos * retention + Math.min(waitNanos, deadlineNanos) * weight;
         meanReadWaitNanos = meanReadWaitNanos * retention + Math.min((double) readWaitNanos, deadlineNanos) * weight;
-        if (Math.abs(meanReadWaitNanos - (double) sharedReadWaitNanos) > meanReadWaitNanos / 8) {
-            sharedReadWaitNanos = (long) meanReadWaitNanos;
+        double missRetention = Math.max(0, 1 - elapsedNanos / (MISS_PERIOD_DEADLINES * deadlineNanos));
+        admittedCount *= missRetention;
+        missCount *= missRetention;
+        double slackShare = Math.max(0, 1 - missCount / (admittedCount + PRIOR_ADMITTED_COUNT) / MAX_MISS_SHARE);
+        double delayNanos = slackShare * meanReadWaitNanos;
+        if (Math.abs(delayNanos - (double) affordableDelayNanos) > 1 + delayNanos / 8) {
+            affordableDelayNanos = (long) delayNanos;
         }
-        double limitNanos = MAX_WAIT_SHARE * deadlineNanos - MEAN_WAIT_MULTIPLE * meanWaitNanos;
-        return waitNanos <= Math.max(limitNanos, MIN_WAIT_SHARE * deadlineNanos);
+        double limitNanos = slackShare * MAX_WAIT_SHARE * deadlineNanos - MEAN_WAIT_MULTIPLE * meanWaitNanos;
+        boolean isAdmitted = waitNanos <= Math.max(limitNanos, MIN_WAIT_SHARE * deadlineNanos);
+        admittedCount += isAdmitted ? 1 : 0;
+        return isAdmitted;
     }
 
-    /** Any thread may call this. */
-    long getMeanReadWaitNanos() {
-        return sharedReadWaitNanos;
+    /** Counts an admitted request that has timed out. */
+    void recordMiss() {
+        missCount++;
+    }
+
+    /** Returns the mean wait for this worker, scaled down to 0 as timeouts increase. Any thread may call this. */
+    long getAffordableDelayNanos() {
+        return affordableDelayNanos;
     }
 }

@@ -23,7 +23,7 @@ final class WorkerPool implements AutoCloseable {
 
     WorkerPool(NodeContext context, CellNode cell, List<EventLoop> loops) {
         this.cell = cell;
-        inbox = new CellInbox(cell, this::getMeanReadWaitNanos);
+        inbox = new CellInbox(cell, this::getAffordableDelayNanos);
         metrics = new BidMetrics(context.registry());
         cellUtilization = new ThreadUtilization(cell.getLoop());
         workers = loops.stream()
@@ -54,10 +54,10 @@ final class WorkerPool implements AutoCloseable {
                         && worker.utilization.getUtilization() > SATURATED_UTILIZATION;
     }
 
-    private long getMeanReadWaitNanos() {
+    private long getAffordableDelayNanos() {
         long sumNanos = 0;
         for (Worker worker : workers) {
-            sumNanos += worker.admission.getMeanReadWaitNanos();
+            sumNanos += worker.admission.getAffordableDelayNanos();
         }
         return sumNanos / workers.size();
     }

@@ -56,6 +56,7 @@ class ResponderTest {
             loop,
             new BidRenderer(new TemplateCache(), (_, _) -> {}),
             metrics.createRecorder(),
+            new WorkerAdmission(1, 0),
             request -> results.add(request.deliveryResult));
     private TcpListener listener;
     private RawHttpClient client;

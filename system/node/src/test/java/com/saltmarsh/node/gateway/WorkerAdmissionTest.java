@@ -51,7 +51,28 @@ class WorkerAdmissionTest {
     @Test
     void refusesWhileTheCellsThreadStalls() {
         assertThat(admission.tryAdmit(0, DEADLINE_NANOS, 0)).isFalse();
-        assertThat(admission.getMeanReadWaitNanos()).isZero();
+        assertThat(admission.getAffordableDelayNanos()).isZero();
+    }
+
+    @Test
+    void lastingTimeoutsLowerTheLimitAndEndTheCellsBatching() {
+        serveRequests(20_000, 0.9, 200);
+        assertThat(admission.getAffordableDelayNanos()).isPositive();
+
+        for (int period = 0; period < 100; period++) {
+            serveRequests(20_000, 0.9, 10);
+            for (int index = 0; index < admittedCount / 5; index++) {
+                admission.recordMiss();
+            }
+        }
+
+        assertThat(admission.tryAdmit(DEADLINE_NANOS / 5, 0, nowNanos)).isFalse();
+        assertThat(admission.tryAdmit(DEADLINE_NANOS / 20, 0, nowNanos)).isTrue();
+        assertThat(admission.getAffordableDelayNanos()).isZero();
+
+        serveRequests(20_000, 0.5, 2000);
+
+        assertThat(admission.tryAdmit(DEADLINE_NANOS / 2, 0, nowNanos)).isTrue();
     }
 
     /** A refusal takes a quarter of {@code serviceNanos}. The counts cover only this call. */
