@@ -28,11 +28,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Gateways with an embedded bidder and a deadline of 10 ms, at 2,000 requests/s each. */
+/** Gateways with an embedded bidder, at 2,000 requests/s each. */
 class EmbeddedScenarioTest {
     private static final Duration REQUEST_INTERVAL = Duration.ofNanos(500_000);
 
-    private ScenarioFixture fixture;
+    private Duration deadline = Duration.ofMillis(10);
+ private ScenarioFixture fixture;
     private SimulatedCluster cluster;
     private SimulatedNode gateway;
 
@@ -140,10 +141,17 @@ class EmbeddedScenarioTest {
 
     @Test
     void presumesNothingOfGatewayThatLosesOnlyTheWallet() {
+        // Offers then wait for their outcomes for several ticks of a witness.
+        deadline = Duration.ofMillis(100);
         startDefaultCell();
+        gateway.getDisk().setMaxExtraDelay(Duration.ofMillis(30));
+        // The cell's slice grows with its demand, and must last until the fence.
+        fixture.runForSeconds(6);
         CellLease lease = fixture.findLease(gateway);
 
         cluster.getNetwork().separateNodes(List.of(gateway), cluster.listNodes(Role.WALLET));
+        fixture.scheduler.runUntil("the lease is fenced", Duration.ofSeconds(5), () -> !lease.isOpen());
+        assertThat(fixture.answers.getLast()).isEqualTo("bid");
         fixture.awaitClose(lease);
         fixture.runForSeconds(1);
 
@@ -351,7 +359,7 @@ class EmbeddedScenarioTest {
 
     private void createFixture(
             Durability durability, WitnessPolicy policy, List<String> walletZones, boolean embedsBidder) {
-        fixture = new ScenarioFixture(durability, policy, Duration.ofMillis(10), walletZones, embedsBidder);
+        fixture = new ScenarioFixture(durability, policy, deadline, walletZones, embedsBidder);
         cluster = fixture.cluster;
         cluster.addObserver(new ClusterObserver() {
             @Override
