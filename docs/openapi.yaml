@@ -1241,7 +1241,8 @@ components:
                     enum: [enabled, lacks_witnesses, "off"]
                     description: >-
                       Unless it is `enabled`, standalone bidders run all auctions of the cell. `lacks_witnesses`: the
-                      cell has bidders on fewer than `required_witnesses` usable hosts.
+                      cell has bidders on fewer than `required_witnesses` usable hosts. `off`: the gateway has
+                      `--embedded-bidder=false`, or the cluster has a pricer.
                   required_witnesses: {type: integer, description: "Each needs its own host, other than the gateway's"}
                   witnesses: {type: array, items: {type: string}}
     RaftAddress: {type: string, description: "HOST:PORT of a replica's Raft port"}

@@ -159,15 +159,15 @@ final class ClusterEndpoints {
                 .map(stream -> stream.getBidder().name())
                 .distinct()
                 .forEach(bidders::add);
-        describeEmbeddedBidder(lease, description.putObject("embedded_bidder"));
+        describeEmbeddedBidder(lease, !ledger.getPricer().name().isEmpty(), description.putObject("embedded_bidder"));
         if (!lease.isOpen()) {
             description.put("write_off_micros", ledger.computeWriteOffMicros(lease));
         }
     }
 
-    private static void describeEmbeddedBidder(CellLease lease, ObjectNode description) {
+    private static void describeEmbeddedBidder(CellLease lease, boolean hasPricer, ObjectNode description) {
         Optional<LedgerWitnesses> witnesses = lease.getStreams().stream()
-                .filter(stream -> stream.getBidder().isEmbedded())
+                .filter(stream -> stream.getBidder().isEmbedded() && !hasPricer)
                 .max(Comparator.comparingLong(LedgerStream::getId))
                 .map(LedgerStream::getWitnesses);
         ArrayNode names = description

@@ -64,6 +64,14 @@ class EmbeddedBidderIT {
         assertThat(sendBidRequest()).isEqualTo(200);
         assertThat(readAuctionCount()).isEqualTo(auctionCount);
         assertThat(readEmbeddedBidder().path("state").asText()).isEqualTo("lacks_witnesses");
+
+        HttpRequest setPricer = createRequest(NodeRole.WALLET, "/v1/pricer?name=model&expected_version=0", manifest.adminToken())
+                .PUT(HttpRequest.BodyPublishers.noBody())
+                .build();
+        assertThat(client.send(setPricer, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+
+        waitForState("off");
+        assertThat(readEmbeddedBidder().path("state").asText()).isEqualTo("off");
     }
 
     private void runCommand(String command) throws Exception {
