@@ -33,7 +33,7 @@ class EmbeddedScenarioTest {
     private static final Duration REQUEST_INTERVAL = Duration.ofNanos(500_000);
 
     private Duration deadline = Duration.ofMillis(10);
- private ScenarioFixture fixture;
+    private ScenarioFixture fixture;
     private SimulatedCluster cluster;
     private SimulatedNode gateway;
 

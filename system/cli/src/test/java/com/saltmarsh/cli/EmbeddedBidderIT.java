@@ -65,10 +65,12 @@ class EmbeddedBidderIT {
         assertThat(readAuctionCount()).isEqualTo(auctionCount);
         assertThat(readEmbeddedBidder().path("state").asText()).isEqualTo("lacks_witnesses");
 
-        HttpRequest setPricer = createRequest(NodeRole.WALLET, "/v1/pricer?name=model&expected_version=0", manifest.adminToken())
+        HttpRequest setPricer = createRequest(
+                        NodeRole.WALLET, "/v1/pricer?name=model&expected_version=0", manifest.adminToken())
                 .PUT(HttpRequest.BodyPublishers.noBody())
                 .build();
-        assertThat(client.send(setPricer, BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+        assertThat(client.send(setPricer, BodyHandlers.discarding()).statusCode())
+                .isEqualTo(200);
 
         waitForState("off");
         assertThat(readEmbeddedBidder().path("state").asText()).isEqualTo("off");
