@@ -94,12 +94,28 @@ class PricerScenarioTest {
         assertThat(answers).doesNotContain("overload");
     }
 
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.45})
+    void suddenTrafficSpreadsBeforeARequestIsLate(double earlierLoad) {
+        workMicros = 800;
+        network = Distribution.createUniform(900, 1100);
+        startCluster(12);
+        if (earlierLoad > 0) {
+            sendTraffic(earlierLoad, 1000);
+        }
+
+        sendTraffic(6, 300);
+
+        assertThat(answers).containsOnly("bid");
+    }
+
     /** The typical answer takes over 7 ms, and no thread is busy. */
     @Test
     void slowNetworkCausesNoRefusalAtAHighRate() {
         workMicros = 10;
         network = random -> (long) (2_200_000 + 400_000 * random.nextExponential());
         startCluster(4);
+        sendTraffic(0.01, 100);
 
         sendTraffic(0.3, 1000);
 

@@ -37,7 +37,7 @@ final class BidderQueue {
     /** Follows a lower sample at once, and a higher estimate within seconds. */
     private long minRoundTripNanos = Long.MAX_VALUE;
 
-    /** For a weight of 1; 0 while no bidder of the cell has been measured. */
+    /** For a weight of 1; an assumption until {@link #isMeasured}. */
     private double serviceNanos;
 
     /** The decayed weight of the requests that {@link #serviceNanos} is the mean of. */
@@ -169,6 +169,12 @@ final class BidderQueue {
         return Math.min(minRoundTripNanos, roundTrip.getEstimateNanos());
     }
 
+    /** Forgets the measurements, which were of other auctions. */
+    void resetServiceTime(long assumedNanos) {
+        serviceNanos = assumedNanos;
+        sampleWeight = 0;
+    }
+
     boolean isMeasured() {
         return sampleWeight > 0;
     }
@@ -188,7 +194,7 @@ final class BidderQueue {
         minRoundTripNanos = getMinRoundTripNanos()
                 + (roundTrip.getEstimateNanos() - getMinRoundTripNanos()) / MIN_ROUND_TRIP_RISE_TICKS;
         if (!isMeasured()) {
-            serviceNanos = COLD_SERVICE_RATIO * lowestServiceNanos;
+            serviceNanos = lowestServiceNanos > 0 ? COLD_SERVICE_RATIO * lowestServiceNanos : serviceNanos;
         } else if (tickBusyNanos == 0) {
             serviceNanos -= Math.max(0, serviceNanos - lowestServiceNanos) / SERVICE_DECAY_TICKS;
         }
