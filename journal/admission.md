@@ -1,3 +1,5 @@
+Superseded by [routing by measured work](routing-by-measured-work.md), for the in-flight limit.
+
 # Admission control
 
 ## Problem

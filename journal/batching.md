@@ -1,3 +1,5 @@
+Superseded by [routing by measured work](routing-by-measured-work.md).
+
 # Batches between a gateway and its bidders
 
 ## Problem

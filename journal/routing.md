@@ -1,3 +1,5 @@
+Superseded by [routing by measured work](routing-by-measured-work.md).
+
 # Routing and hedging
 
 Heartbeats have since replaced the probes, and a fixed order the fastest bidder: see [batching](batching.md).

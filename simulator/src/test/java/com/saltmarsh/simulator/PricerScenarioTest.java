@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.cell.CellStatus;
 import com.saltmarsh.protocol.cell.EmbeddedState;
+import com.saltmarsh.protocol.message.Message;
+import com.saltmarsh.protocol.message.WitnessMessage.OfferCopy;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import com.saltmarsh.simulator.cluster.BidderProcess;
 import com.saltmarsh.simulator.cluster.ClusterConfig;
+import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.Latencies;
 import com.saltmarsh.simulator.cluster.Latencies.Distribution;
@@ -18,6 +21,7 @@ import com.saltmarsh.simulator.cluster.PricerModel;
 import com.saltmarsh.simulator.cluster.Scheduler;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
+import com.saltmarsh.simulator.cluster.SimulatedProcess;
 import com.saltmarsh.simulator.fault.SyntheticMatcher;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,6 +125,28 @@ class PricerScenarioTest {
         sendTraffic(0.3, 1000);
 
         assertThat(answers).doesNotContain("overload");
+    }
+
+    @Test
+    void embeddedBiddersBatchesOverlapOnASlowNetwork() {
+        network = _ -> 1_500_000;
+        startCluster(3);
+        cluster.setPricer("");
+        scheduler.runFor(Duration.ofSeconds(1));
+        var copyCount = new AtomicInteger();
+        cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onMessageReceived(SimulatedProcess receiver, Message message) {
+                if (message instanceof OfferCopy && receiver.getNode().equals(bidders.getFirst())) {
+                    copyCount.incrementAndGet();
+                }
+            }
+        });
+
+        sendTraffic(3, 1000);
+
+        assertThat(answers).containsOnly("bid");
+        assertThat(copyCount).hasValueBetween(1400, 2100);
     }
 
     @Test

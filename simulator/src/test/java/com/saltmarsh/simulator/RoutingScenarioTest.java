@@ -66,7 +66,7 @@ class RoutingScenarioTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 1000", "1200, 2000"})
+    @CsvSource({"100, 1000", "1200, 1600"})
     void steadyTrafficGoesToOneBidderInLargeBatches(int networkDelayMicros, int expectedBatchCount) {
         networkDelayNanos = 1000L * networkDelayMicros;
         SimulatedNode gateway = startGateway();

@@ -39,12 +39,14 @@ final class BatchClock {
     /**
      * Returns how long the open batch of {@code openStream} may still wait; at most 0 if it is not this clock's. On a slow
      * network the predecessor takes several milliseconds, so the slack limits the wait, and batches overlap.
+     *
+     * @param pathNanos what the network and the disk take of a request's time
      */
-    long getRemainingHoldNanos(BidderStream openStream, long storeNanos, long nowNanos) {
+    long getRemainingHoldNanos(BidderStream openStream, long pathNanos, long nowNanos) {
         if (!openStream.equals(stream) || previousStream == null || isStored(previousStream)) {
             return 0;
         }
-        long slackNanos = tuning.deadlineNanos() - 2 * openStream.queue.getMinRoundTripNanos() - storeNanos;
+        long slackNanos = tuning.deadlineNanos() - pathNanos;
         long holdNanos = Math.clamp(slackNanos / HOLD_SLACK_DIVISOR, tuning.minHoldNanos(), tuning.maxHoldNanos());
         long waitNanos =
                 Math.min(nowNanos - openStream.getBatchArrivalNanos(), nowNanos - previousStream.getLastSendNanos());
