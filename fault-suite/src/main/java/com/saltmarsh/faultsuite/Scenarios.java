@@ -92,6 +92,13 @@ final class Scenarios {
                 RecoveryLimits.ONE_NODE,
                 30,
                 WitnessFaults::killTwoAndPauseOne);
+        var followerGrants = new Scenarios(Setup.FOLLOWER_GRANTS);
+        followerGrants.addScenario(
+                "kill-follower-and-gateway",
+                Requirement.NONE,
+                RecoveryLimits.SEVERAL_NODES,
+                30,
+                FollowerGrantFaults::killFollowerAndGateway);
         var noWitness = new Scenarios(Setup.NO_WITNESS);
         noWitness.addKillAndPause(GATEWAY_AND_BIDDER);
         noWitness.addDiskLossWithPausedBidder();
@@ -134,6 +141,7 @@ final class Scenarios {
                         https,
                         nextBuild,
                         embedded,
+                        followerGrants,
                         quorum,
                         quorumStandalone,
                         noWitness,

@@ -10,6 +10,8 @@ import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 enum Setup {
     DEFAULT("", Durability.LOCAL, 2, 2, Embedding.LACKS_WITNESSES),
     EMBEDDED("embedded-", Durability.LOCAL, 3, 2, Embedding.SERVING),
+    /** Followers answer grant requests, as in a large fleet. */
+    FOLLOWER_GRANTS("follower-grants-", Durability.LOCAL, 3, 2, Embedding.SERVING),
     /** Every node serves HTTPS. */
     HTTPS("https-", Durability.LOCAL, 3, 2, Embedding.SERVING),
     /** Has the {@link NextBuild}. Gateways and bidders skip their warm-up, which would take most of the time of 38 restarts. */

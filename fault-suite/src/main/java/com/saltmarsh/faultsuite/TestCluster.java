@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
@@ -169,6 +170,9 @@ final class TestCluster implements AutoCloseable {
         if (node.role() == BIDDER && setup == Setup.PRICER) {
             command.add("--pricer=" + findProductDirectory().resolve("pricers/cpu-pricer.jar"));
         }
+        if (node.role() == WALLET && setup == Setup.FOLLOWER_GRANTS) {
+            command.add("--follower-grant-cells=1");
+        }
         command.addAll(extraOptions);
         processes.put(
                 node,
@@ -249,6 +253,10 @@ final class TestCluster implements AutoCloseable {
 
     /** Reuses the connection of the readiness probes, because a new client would take CPU time from the load. */
     double readGauge(Node node, String name) throws IOException, InterruptedException {
+        return findMetric(node, name).orElseThrow();
+    }
+
+    OptionalDouble findMetric(Node node, String name) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(node.getHttpUrl() + "/metrics"))
                 .header("Authorization", "Bearer " + getSecret(Scope.ADMIN))
                 .timeout(WAIT_TIMEOUT)
@@ -260,8 +268,7 @@ final class TestCluster implements AutoCloseable {
                 .lines()
                 .filter(line -> line.startsWith(prefix))
                 .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
-                .findFirst()
-                .orElseThrow();
+                .findFirst();
     }
 
     /** Only connects, because a gateway that lacks CPU time answers {@code /healthz} seconds later. */

@@ -27,6 +27,9 @@ public final class SimulatedCluster {
     /** From a delivery's start until its worker writes the response. Null if workers write at once. */
     Latencies.@Nullable Distribution deliveryDelay;
 
+    /** 0 if followers do not connect to the leader. */
+    int minDelegatedCellCount;
+
     private final Scheduler scheduler;
     private final ClusterConfig config;
     private final Network network;
@@ -58,6 +61,12 @@ public final class SimulatedCluster {
     /** Makes the gateways' workers rank requests, and write responses after {@code delay}. */
     public void setDeliveryDelay(Latencies.Distribution delay) {
         deliveryDelay = delay;
+    }
+
+    /** Lets followers answer grant requests  in a cluster of at least {@code minCellCount} cells. */
+    public void enableDelegation(int minCellCount) {
+        minDelegatedCellCount = minCellCount;
+        listNodes(Role.WALLET).forEach(node -> ((WalletProcess) node.getProcess()).dialReplicas());
     }
 
     public Scheduler getScheduler() {

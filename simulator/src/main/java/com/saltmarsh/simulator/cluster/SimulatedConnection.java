@@ -31,6 +31,7 @@ public final class SimulatedConnection implements Connection {
     /** Null until the first packet that passes a {@link PacketQueue}. */
     private @Nullable PacketFlow flow;
 
+    boolean isClient;
     private long lastArrivalNanos;
     private int blockedPacketCount;
     private int silentCheckCount;
@@ -51,6 +52,7 @@ public final class SimulatedConnection implements Connection {
     static SimulatedConnection dial(SimulatedProcess client, SimulatedNode server) {
         var connection = new SimulatedConnection(client, server);
         connection.owner = client;
+        connection.isClient = true;
         client.connections.add(connection);
         client.queueOutput(connection, () -> connection.transmitPacket(connection.peer::acceptConnection));
         return connection;

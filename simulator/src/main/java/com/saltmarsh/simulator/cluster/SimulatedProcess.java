@@ -135,7 +135,7 @@ public abstract sealed class SimulatedProcess permits WalletProcess, GatewayProc
     void onClosed(SimulatedConnection connection) {
         getProtocol().onClosed(connection);
         SimulatedNode target = connection.getRemoteNode();
-        if (target.getRole() == Role.WALLET) {
+        if (target.getRole() == Role.WALLET && connection.isClient) {
             scheduler.scheduleAfter(REDIAL_DELAY_NANOS, () -> submitInput(() -> dialNode(target)));
         }
     }

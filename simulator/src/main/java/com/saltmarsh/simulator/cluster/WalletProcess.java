@@ -64,6 +64,16 @@ public final class WalletProcess extends SimulatedProcess {
     void start() {
         submitInput(() -> {});
         scheduler.scheduleAfter(0, this::probeClocks);
+        dialReplicas();
+    }
+
+    void dialReplicas() {
+        if (cluster.minDelegatedCellCount > 0) {
+            replica.setMinDelegatedCellCount(cluster.minDelegatedCellCount);
+            submitInput(() -> cluster.listNodes(Role.WALLET).stream()
+                    .filter(peer -> !peer.equals(node))
+                    .forEach(this::dialNode));
+        }
     }
 
     /** Reads the clocks of the other replicas. Each direction has the delay of the network, and a pause delays the answer. */

@@ -95,6 +95,9 @@ public final class FaultSimulation {
                 scheduler.pickElement(WITNESS_POLICIES),
                 /* embedsBidder= */ Math.floorMod(seed, 3) != 0);
         cluster = new SimulatedCluster(scheduler, config, List.of(formatZone(0), formatZone(1), formatZone(2)));
+        if (Math.floorMod(seed, 4) != 0) {
+            cluster.enableDelegation(/* minCellCount= */ 1);
+        }
         // One worker in fifty is descheduled, or has a response that waits behind a pipelined request.
         cluster.setDeliveryDelay(generator -> generator.nextLong(generator.nextInt(50) == 0 ? 20_000_000 : 200_000));
         Consumer<String> trace = _ -> {};

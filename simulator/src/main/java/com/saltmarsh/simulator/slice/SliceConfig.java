@@ -2,6 +2,7 @@ package com.saltmarsh.simulator.slice;
 
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.wallet.WalletReplica;
 import java.time.Duration;
 
 /** The size and the network of a {@link SliceSimulation}. */
@@ -18,7 +19,8 @@ record SliceConfig(
         NetworkProfile network,
         Durability durability,
         Duration deadline,
-        boolean embedsBidder) {
+        boolean embedsBidder,
+        int minDelegatedCellCount) {
     /** Runs every auction on a standalone bidder. */
     SliceConfig(
             long seed,
@@ -46,7 +48,8 @@ record SliceConfig(
                 network,
                 durability,
                 deadline,
-                /* embedsBidder= */ false);
+                /* embedsBidder= */ false,
+                WalletReplica.MIN_DELEGATED_CELL_COUNT);
     }
 
     /** Uses a gateway's default durability and deadline. */

@@ -2,6 +2,7 @@ package com.saltmarsh.simulator.slice;
 
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.protocol.wallet.WalletReplica;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -65,6 +66,11 @@ public final class SlicesCommand implements Callable<Integer> {
             description = "If above 0, a pricer takes this long for each request, which spreads them over the bidders.")
     private long pricerWorkMicros;
 
+    @Option(
+            names = "--follower-grant-cells",
+            description = "The number of cells from which two followers answer grant requests.")
+    private int minDelegatedCellCount = WalletReplica.MIN_DELEGATED_CELL_COUNT;
+
     @Override
     public Integer call() {
         boolean allTargetsMet = true;
@@ -91,7 +97,8 @@ public final class SlicesCommand implements Callable<Integer> {
                     network,
                     durability,
                     Duration.ofMillis(deadlineMillis),
-                    !isStandalone);
+                    !isStandalone,
+                    minDelegatedCellCount);
             for (SliceWorkload workload : workloads) {
                 var simulation = new SliceSimulation(workload, config);
                 if (pricerWorkMicros > 0) {

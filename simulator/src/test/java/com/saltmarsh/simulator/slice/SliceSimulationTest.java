@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -59,6 +60,32 @@ class SliceSimulationTest {
         if (workload.hasOnlyZipfDemand()) {
             assertThat(result.computeFundedPercent(FundingSource.ON_DEMAND)).isLessThan(1.5);
         }
+    }
+
+    @Test
+    void followersAnswerGrantRequestsAndStrandNoMoney() {
+        var config = new SliceConfig(
+                1,
+                GrantMode.MEMORY,
+                10_000,
+                4,
+                16,
+                48,
+                400,
+                2000,
+                5000,
+                NetworkProfile.UNIFORM,
+                Durability.LOCAL,
+                Duration.ofMillis(10),
+                /* embedsBidder= */ true,
+                /* minDelegatedCellCount= */ 1);
+
+        SliceResult result = new SliceSimulation(SliceWorkload.FLOORS, config).runWorkload();
+
+        assertThat(result.listMissedTargets()).as(result::formatReport).isEmpty();
+        assertThat(result.exhaustedCount()).isPositive();
+        Map<String, Long> rates = result.walletLoad().messageRates();
+        assertThat(rates.get("DelegatedBatch")).as(result::formatReport).isPositive();
     }
 
     @Test

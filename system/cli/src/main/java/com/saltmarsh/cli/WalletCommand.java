@@ -7,6 +7,7 @@ import com.saltmarsh.node.TimeoutOptions;
 import com.saltmarsh.node.wallet.WalletNode;
 import com.saltmarsh.os.FileDescriptors;
 import com.saltmarsh.os.TemporaryDirectory;
+import com.saltmarsh.protocol.wallet.WalletReplica;
 import com.saltmarsh.raft.RaftConfig;
 import com.saltmarsh.raft.RaftLibraries;
 import com.saltmarsh.receipt.archive.ArchiveConfig;
@@ -79,6 +80,14 @@ final class WalletCommand implements NodeStartCommand {
     private int snapshotIntervalSeconds;
 
     @Option(
+            names = "--follower-grant-cells",
+            paramLabel = "N",
+            defaultValue = "" + WalletReplica.MIN_DELEGATED_CELL_COUNT,
+            description =
+                    "The number of gateways from which followers answer most grant requests. Give all replicas the same. Default: ${DEFAULT-VALUE}.")
+    private int minDelegatedCellCount;
+
+    @Option(
             names = "--runtime-dir",
             paramLabel = "DIR",
             defaultValue = "/dev/shm",
@@ -89,6 +98,10 @@ final class WalletCommand implements NodeStartCommand {
     @Override
     public void validateOptions() throws IOException {
         nodeOptions.validateWithCertificate();
+        if (minDelegatedCellCount < 1) {
+            throw new IllegalArgumentException(
+                    "--follower-grant-cells=%d must be at least 1".formatted(minDelegatedCellCount));
+        }
         var _ = timeoutOptions.toTimeouts();
         var _ = archiveOptions.createConfig();
         var _ = createRaftConfig();
@@ -115,7 +128,8 @@ final class WalletCommand implements NodeStartCommand {
         ArchiveConfig archive = archiveOptions.createConfig();
         NodeProcess process = NodeProcess.start(nodeOptions, /* offersHttp2= */ false);
         var raftConfig = createRaftConfig();
-        WalletNode node = WalletNode.start(process, raftConfig, timeoutOptions.toTimeouts(), archive);
+        WalletNode node =
+                WalletNode.start(process, raftConfig, timeoutOptions.toTimeouts(), archive, minDelegatedCellCount);
         process.drainOnSigterm(node::drain);
         process.finishStart();
         process.awaitExit();

@@ -20,11 +20,16 @@ public final class SlicePolicy {
 
     /** One price to bid with, and one for the time until its refill. */
     private static final int MIN_CELL_STANDING_PRICES = 2;
-    /**
-     * Funds the cells that spend their slices first, until the others have spent theirs. It also leaves two stalled cells of
-     * 32 under P5's 5%.
-     */
+    /** With up to {@link #FULL_SHARE_CELL_COUNT} cells. It leaves two stalled cells of that many under P5's 5%. */
     private static final double MIN_WALLET_SHARE = 0.25;
+
+    private static final int FULL_SHARE_CELL_COUNT = 32;
+    /** A larger part would turn most bids of the smallest budgets into grants. */
+    private static final double MAX_IMBALANCE_SHARE = 0.4;
+    /** These two are a linear fit of the inverse of the normal loss function. */
+    private static final double IMBALANCE_FACTOR = 1.3;
+
+    private static final double TOLERANCE_FACTOR = 5;
 
     /** Half of P5's 5%. Recalling this share of a budget would only turn more bids into grants, which can be late. */
     private static final double TOLERATED_BUDGET_SHARE = 0.025;
@@ -48,17 +53,15 @@ public final class SlicePolicy {
     private SlicePolicy() {}
 
     /**
-     * Returns the most unspent money that may be below the wallet. If all grants are in time, the wallet keeps a quarter of
-     * {@code remaining} for them, or more if they need it. If none is, it keeps one maximum price.
+     * Returns the most unspent money that may be below the wallet. If all grants are in time, the wallet keeps {@code reserve}. If none is, it keeps one maximum price.
      *
      * @param leased the part of {@code remaining} that the cells hold
-     * @param grantReserve the money that the wallet needs for grants
+     * @param reserve the larger of {@link #computeWalletPart} and {@link #computeGrantReserve}
      * @param lateShare the mean of the cells' shares of late grants
      */
     public static long computeCap(
-            long remaining, long leased, long grantReserve, double lateShare, long price, long maxPrice) {
-        long available = Math.max(0, remaining);
-        double kept = Math.clamp((double) grantReserve, available * MIN_WALLET_SHARE, (double) available);
+            long remaining, long leased, long reserve, double lateShare, long price, long maxPrice) {
+        long kept = Math.clamp(reserve, 0, Math.max(0, remaining));
         long cap = remaining - Math.max((long) (kept * (1 - lateShare)), maxPrice);
         if (cap >= price) {
             return cap - cap % price;
@@ -66,6 +69,18 @@ public final class SlicePolicy {
         // Fractions of the last price cannot bid, so the wallet collects them before it leases all to one cell.
         boolean isCollected = leased == 0 || leased == remaining;
         return lateShare >= LAST_PRICE_LATE_SHARE && remaining >= price && isCollected ? remaining : 0;
+    }
+
+    /**
+     * Returns the money that funds the cells that spend their slices first, until the others have spent all but {@code
+     * tolerated}. Under random demand that grows with the square root of the remainder and of the number of cells. Many cells
+     * get no more than that, because each of its bids is a grant.
+     */
+    public static long computeWalletPart(long remaining, long tolerated, int cellCount, long price) {
+        double available = Math.max(0, remaining);
+        double imbalance = IMBALANCE_FACTOR * Math.sqrt(available * cellCount * price) - TOLERANCE_FACTOR * tolerated;
+        double minShare = MIN_WALLET_SHARE * FULL_SHARE_CELL_COUNT / Math.max(FULL_SHARE_CELL_COUNT, cellCount);
+        return (long) Math.clamp(imbalance, available * minShare, available * MAX_IMBALANCE_SHARE);
     }
 
     /**

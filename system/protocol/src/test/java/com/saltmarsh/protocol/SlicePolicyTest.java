@@ -12,6 +12,16 @@ class SlicePolicyTest {
     private static final long PRICE = 1000;
 
     @ParameterizedTest
+    @CsvSource({"8000, 32, 2000", "8000, 128, 500", "2000, 128, 407", "200, 128, 80"})
+    void keepsLessOfALargeBudgetAndMoreOfASmallOneForManyCells(long prices, int cellCount, long expectedPrices) {
+        long budget = prices * PRICE;
+
+        assertThat(SlicePolicy.computeWalletPart(budget, SlicePolicy.computeToleratedSlices(budget), cellCount, PRICE)
+                        / PRICE)
+                .isEqualTo(expectedPrices);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "1000, 0, 0, 750",
         "1000, 100, 0, 400",
@@ -27,7 +37,9 @@ class SlicePolicyTest {
         assertThat(SlicePolicy.computeCap(
                         remainingPrices * PRICE,
                         0,
-                        SlicePolicy.computeGrantReserve(grantDemandPrices * PRICE, 2),
+                        Math.max(
+                                SlicePolicy.computeWalletPart(remainingPrices * PRICE, 0, 2, PRICE),
+                                SlicePolicy.computeGrantReserve(grantDemandPrices * PRICE, 2)),
                         lateShare,
                         PRICE,
                         PRICE))

@@ -5,8 +5,11 @@ import com.saltmarsh.admin.NodeTokens;
 import com.saltmarsh.admin.WalletAccess;
 import com.saltmarsh.node.EventRecorder;
 import com.saltmarsh.node.Halt;
+import com.saltmarsh.node.NodeContext;
 import com.saltmarsh.node.ProtocolDriver;
+import com.saltmarsh.node.TokenRequester;
 import com.saltmarsh.node.WalletConnection;
+import com.saltmarsh.node.WalletDialer;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.EventListener.Event;
 import com.saltmarsh.protocol.Timeouts;
@@ -29,8 +32,11 @@ import com.saltmarsh.raft.RaftLog;
 import com.saltmarsh.raft.RaftTransport;
 import com.saltmarsh.raft.ReplicaStatus;
 import com.saltmarsh.raft.StateMachine;
+import com.saltmarsh.security.ClusterTls;
+import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.EventLoops;
+import com.saltmarsh.transport.Transport;
 import com.saltmarsh.wire.ClusterVersion;
 import com.saltmarsh.wire.VersionRange;
 import com.saltmarsh.wire.VersionTooOldException;
@@ -117,6 +123,29 @@ final class ReplicatedWallet implements WalletAccess {
                 0,
                 WalletMetrics.SAMPLE_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    /** Connects to the other replicas once the ledger has {@code minCellCount} leases, to answer grant requests for their leader. */
+    void startDelegation(int minCellCount, ClusterTls tls, Address ownPeerAddress) {
+        var context = new NodeContext(
+                loop,
+                new Transport(loop, tls, this::getUsableVersions),
+                List.of(ownPeerAddress),
+                new PrometheusRegistry(),
+                events,
+                new TokenRequester(loop, new NodeTokens()));
+        driver.execute(() -> {
+            replica.setMinDelegatedCellCount(minCellCount);
+            dialIfLarge(WalletDialer.create(context, driver), minCellCount);
+        });
+    }
+
+    private void dialIfLarge(WalletDialer dialer, int minCellCount) {
+        if (replica.getLedger().getLeaseTable().getLeases().size() >= minCellCount) {
+            dialer.startDialing();
+        } else {
+            var _ = loop.schedule(Halt.guardTask(() -> dialIfLarge(dialer, minCellCount)), 1, TimeUnit.SECONDS);
+        }
     }
 
     private void startHistoryScrubbing() {

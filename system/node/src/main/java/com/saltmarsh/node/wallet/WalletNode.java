@@ -97,7 +97,11 @@ public final class WalletNode {
 
     /** Returns once the ports are open. The node is ready later, when it has caught up and filled its heap. */
     public static WalletNode start(
-            NodeProcess process, RaftConfig raftConfig, Timeouts timeouts, @Nullable ArchiveConfig archive)
+            NodeProcess process,
+            RaftConfig raftConfig,
+            Timeouts timeouts,
+            @Nullable ArchiveConfig archive,
+            int minDelegatedCellCount)
             throws IOException, InterruptedException {
         NodeOptions options = process.getOptions();
 
@@ -134,6 +138,7 @@ public final class WalletNode {
                         TokenService.SERVICE,
                         () -> tokenService));
 
+        wallet.startDelegation(minDelegatedCellCount, process.getTls(), options.getAdvertisedPeerAddress());
         new ReplicaTokens(
                         wallet,
                         process.getNodeTokens(),

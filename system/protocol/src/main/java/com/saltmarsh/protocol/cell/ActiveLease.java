@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ActiveLease {
     final long id;
     final CellWallet wallet;
+    final GrantRoute route;
     final LeaseLog log;
     final SpendReporter reporter;
     final StreamRouter router;
@@ -45,11 +46,13 @@ final class ActiveLease {
             CellConfig config,
             Clock clock,
             WalletLink link,
+            GrantRoute route,
             Catalog catalog,
             ReceiptLog receiptLog,
             EventListener listener,
             @Nullable EmbeddedBidder embeddedBidder) {
         this.id = id;
+        this.route = route;
         this.embeddedBidder = embeddedBidder;
         this.config = config;
         this.clock = clock;
@@ -62,13 +65,13 @@ final class ActiveLease {
         var limiter = new GrantLimiter(clock, deadlineNanos);
         var unusedGrants = new UnusedGrants(wallet);
         witnessTable = new WitnessTable(streams, config.terms(), deadlineNanos, log, clock, ticker, this::onWitnessed);
-        reporter =
-                new SpendReporter(id, config, clock, link, wallet, unusedGrants, limiter, log, streams, witnessTable);
+        reporter = new SpendReporter(
+                id, config, clock, link, route, wallet, unusedGrants, limiter, log, streams, witnessTable);
         supersededEntries = new SupersededEntries(ticker);
         exclusionBarrier = new ExclusionBarrier(streams, catalog.getVersion());
         var selector = new CandidateSelector(wallet, supersededEntries);
         funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
-        grants = new GrantRequester(id, funder, selector, limiter, link, clock, config);
+        grants = new GrantRequester(id, funder, selector, limiter, link, route, clock, config);
         recorder = new ReceiptRecorder(id, config, clock, link, log, selector);
         var tuning = GatewayTuning.create(deadlineNanos);
         router = new StreamRouter(streams, tuning, log, recorder::getAverageStoreNanos, clock.getNanos());

@@ -25,6 +25,7 @@ import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.message.CellMessage.SampleReply;
 import com.saltmarsh.protocol.message.CellMessage.SampleRequest;
 import com.saltmarsh.protocol.message.CellMessage.WithdrawalReply;
+import com.saltmarsh.protocol.message.DelegateMessage;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
@@ -34,6 +35,8 @@ import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NoBidReason;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,7 @@ public final class Cell implements ProtocolNode {
     private final Catalog catalog = new Catalog();
     private final CatalogFollower catalogFollower = new CatalogFollower(this::putCampaign);
     private final CatalogDownload catalogDownload;
+    private final Map<Connection, Long> delegationIds = new LinkedHashMap<>();
     private final RequestSampler sampler;
     private final LogReporter logReporter;
     private final Withdrawal withdrawal;
@@ -118,6 +122,13 @@ public final class Cell implements ProtocolNode {
             catalogDownload.onDelta(connection, delta);
         } else if (message instanceof Message.LatencyReply reply) {
             replicaLatencies.onReply(connection, reply);
+        } else if (message instanceof DelegateMessage.DelegateAnnouncement(long delegationId)) {
+            delegationIds.put(connection, delegationId);
+        } else if (message instanceof DelegateMessage.DelegatedReply delegated) {
+            ActiveLease current = findLease(delegated.reply().leaseId());
+            if (current != null) {
+                current.pipeline.onGrantReply(current.route.acceptReply(delegated));
+            }
         } else if (message instanceof Message.ProbeReply) {
             prober.onProbeReply(connection);
         } else if (message instanceof SampleRequest request) {
@@ -186,7 +197,15 @@ public final class Cell implements ProtocolNode {
                 isLeaseRequested = false;
                 if (lease == null && canTakeLease()) {
                     lease = new ActiveLease(
-                            opened.leaseId(), config, clock, link, catalog, receiptLog, listener, embeddedBidder);
+                            opened.leaseId(),
+                            config,
+                            clock,
+                            link,
+                            new GrantRoute(link, delegationIds),
+                            catalog,
+                            receiptLog,
+                            listener,
+                            embeddedBidder);
                     listener.onEvent(Event.LEASE_OPENED, "leaseId=" + opened.leaseId());
                 }
             }
@@ -205,6 +224,8 @@ public final class Cell implements ProtocolNode {
             when accepted.leaseId() == current.id -> current.pipeline.onPendingAccepted(accepted);
             case ReportReply reply when reply.leaseId() == current.id -> onReportReply(current, reply);
             case CellMessage.DemandShare(int percent) -> current.wallet.demandShare = percent / 100.0;
+            case DelegateMessage.DelegateAssignment assignment
+            when assignment.leaseId() == current.id -> current.route.onAssignment(assignment);
             case BudgetNotice notice -> current.applyNotice(notice);
             default -> {}
         }
@@ -232,6 +253,7 @@ public final class Cell implements ProtocolNode {
     public void onClosed(Connection connection) {
         link.onClosed(connection);
         prober.onClosed(connection);
+        delegationIds.remove(connection);
         catalogDownload.onClosed(connection);
         replicaLatencies.onClosed(connection);
         if (embeddedBidder != null) {

@@ -43,7 +43,7 @@ final class GrantRequester {
     private final OfferFunder funder;
     private final CandidateSelector selector;
     private final GrantLimiter limiter;
-    private final WalletLink link;
+    private final GrantRoute route;
     private final Clock clock;
     private final long deadlineNanos;
     /** How long a batch waits for the answer to the previous one, so that batches grow instead of queueing. */
@@ -68,6 +68,7 @@ final class GrantRequester {
             CandidateSelector selector,
             GrantLimiter limiter,
             WalletLink link,
+            GrantRoute route,
             Clock clock,
             CellConfig config) {
         this.leaseId = leaseId;
@@ -76,7 +77,7 @@ final class GrantRequester {
         this.lastSendNanos = clock.getNanos() - BURST_GAP_NANOS - 1;
         this.deferredSendNanos = lastSendNanos - 1;
         this.limiter = limiter;
-        this.link = link;
+        this.route = route;
         this.clock = clock;
         this.deadlineNanos = config.deadline().toNanos();
         this.matcher = new GrantMatcher(link, deadlineNanos + MAX_REUSABLE_DELAY_NANOS);
@@ -200,7 +201,7 @@ final class GrantRequester {
                     Math.max(0, awaited.request.cutoffNanos - nowNanos - awaited.getMaxStoreNanos())));
         }
         unsent.clear();
-        link.send(new GrantBatch(leaseId, deadlineNanos, requests));
+        route.sendBatch(new GrantBatch(leaseId, deadlineNanos, requests));
         return Long.MAX_VALUE;
     }
 

@@ -87,6 +87,13 @@ final class EscrowLedger {
         return applyToLease(grants.leaseId(), OPEN, lease -> reportRules.recordGrants(lease, grants));
     }
 
+    CommandResult delegateGrants(long leaseId, long term) {
+        return applyToLease(leaseId, OPEN, lease -> {
+            lease.isDelegated |= lease.grantTerm == term;
+            return new CommandResult.Applied();
+        });
+    }
+
     CommandResult recordPending(LeaderCommand.RecordPending pending) {
         return applyToLease(pending.leaseId(), OPEN, lease -> reportRules.recordPending(lease, pending.receipts()));
     }

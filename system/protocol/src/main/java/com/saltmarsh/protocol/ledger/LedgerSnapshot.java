@@ -104,7 +104,8 @@ public record LedgerSnapshot(
             @Since(3) boolean retiredFlag,
             @Since(3) long minReceiptMillis,
             @Since(4) StandingCredits lastCredits,
-            @Since(4) long lostGrantLimitsLeaseId) {}
+            @Since(4) long lostGrantLimitsLeaseId,
+            @Since(4) boolean isDelegated) {}
 
     /** The state of a {@link LedgerStream}. */
     public record Stream(

@@ -38,15 +38,29 @@ final class LostGrantLimiter {
         for (CellLease lease : leases) {
             if (lease.lostGrantLimits == null && lease.grantTerm != 0 && lease.grantTerm != term) {
                 lease.lostGrantLimits =
-                        newColumnsByTerm.computeIfAbsent(lease.grantTerm, _ -> copyAvailableMicros(campaignCount));
+                        newColumnsByTerm.computeIfAbsent(getSharedTerm(lease), _ -> copyAvailableMicros(campaignCount));
             }
             if (lease.lostGrantLimits != null) {
                 limitedLeases.add(lease);
-                var limits = new Limits(lease.grantTerm, lease.lostGrantLimits);
+                var limits = new Limits(getSharedTerm(lease), lease.lostGrantLimits);
                 if (!distinctLimits.contains(limits)) {
                     distinctLimits.add(limits);
                 }
             }
+        }
+    }
+
+    /** Another lease's overdraft must not lower the limits of a delegated lease, which can be from an earlier time. */
+    private static long getSharedTerm(CellLease lease) {
+        return lease.isDelegated ? NO_TERM : lease.grantTerm;
+    }
+
+    /** Follows the fence of a delegated lease, after which the leader adds nothing to its follower's share. */
+    void startLimits(CellLease lease, int campaignCount) {
+        if (lease.lostGrantLimits == null) {
+            lease.lostGrantLimits = copyAvailableMicros(campaignCount);
+            limitedLeases.add(lease);
+            distinctLimits.add(new Limits(NO_TERM, lease.lostGrantLimits));
         }
     }
 
@@ -62,6 +76,7 @@ final class LostGrantLimiter {
     void setGrantTerm(CellLease lease, long grantTerm) {
         if (lease.grantTerm != grantTerm) {
             lease.grantTerm = grantTerm;
+            lease.isDelegated = false;
             lease.lostGrantLimits = null;
             limitedLeases.remove(lease);
             checkedTerm = NO_TERM; // A resent report can name a term that has ended.

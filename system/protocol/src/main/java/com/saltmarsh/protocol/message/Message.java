@@ -21,6 +21,7 @@ public sealed interface Message
                 CellMessage,
                 BidderMessage,
                 WitnessMessage,
+                DelegateMessage,
                 Message.LeaderAnnouncement,
                 Message.OutageNotice,
                 Message.ReplicaIdentity,

@@ -66,7 +66,15 @@ public final class MessageCodec {
             StreamMessage.StreamBlocked.class,
             CellMessage.DemandShare.class,
             CellMessage.WithdrawalRequest.class,
-            CellMessage.WithdrawalReply.class));
+            CellMessage.WithdrawalReply.class,
+            DelegateMessage.DelegateHello.class,
+            DelegateMessage.ShareUpdate.class,
+            DelegateMessage.ShareReport.class,
+            DelegateMessage.DelegateAssignment.class,
+            DelegateMessage.DelegateAnnouncement.class,
+            DelegateMessage.DelegatedBatch.class,
+            DelegateMessage.DelegatedReply.class,
+            DelegateMessage.GrantSettlement.class));
 
     private MessageCodec() {}
 }

@@ -5,6 +5,8 @@ import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.DelegateMessage.DelegateAssignment;
+import com.saltmarsh.protocol.message.DelegateMessage.GrantSettlement;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -48,6 +50,16 @@ final class CellSession {
     @Nullable
     Long withdrawalRequestNanos;
 
+    /** See {@link Delegations}. */
+    DelegateAssignment assignment;
+
+    long adoptedAssignmentNumber;
+    long settledReportSequence;
+    boolean isDelegationAppended;
+
+    @Nullable
+    GrantSettlement settlement;
+
     boolean canAwaitRecall;
     boolean fenceAppended;
     boolean inDoubtAppended;
@@ -76,6 +88,7 @@ final class CellSession {
     CellSession(long leaseId, LeaseTerms terms) {
         this.leaseId = leaseId;
         this.terms = terms;
+        this.assignment = new DelegateAssignment(leaseId, 0, 0);
     }
 
     static BudgetNotice createNotice(boolean complete) {

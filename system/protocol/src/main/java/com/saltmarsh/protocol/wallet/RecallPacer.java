@@ -11,6 +11,9 @@ import java.util.SequencedSet;
 final class RecallPacer {
     private static final long RECALL_INTERVAL_NANOS = 2_000_000;
 
+    /** While followers answer most grants, the leader has more packets for recalls. */
+    private static final long DELEGATED_RECALL_INTERVAL_NANOS = 500_000;
+
     private final Clock clock;
     private final SequencedSet<CellSession> queue = new LinkedHashSet<>();
     private long lastSendNanos;
@@ -25,11 +28,11 @@ final class RecallPacer {
     }
 
     /** Returns the delay until the next recall is due. */
-    long sendRecallsIfDue() {
+    long sendRecallsIfDue(boolean areGrantsDelegated) {
+        long intervalNanos = areGrantsDelegated ? DELEGATED_RECALL_INTERVAL_NANOS : RECALL_INTERVAL_NANOS;
         while (!queue.isEmpty()) {
             // A long deadline has time for a queue of packets, and none for a slow recall.
-            long delayNanos =
-                    queue.getFirst().canAwaitRecall ? 0 : lastSendNanos + RECALL_INTERVAL_NANOS - clock.getNanos();
+            long delayNanos = queue.getFirst().canAwaitRecall ? 0 : lastSendNanos + intervalNanos - clock.getNanos();
             if (delayNanos > 0) {
                 return delayNanos;
             }

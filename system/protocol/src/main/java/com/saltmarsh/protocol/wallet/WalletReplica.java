@@ -36,6 +36,9 @@ public final class WalletReplica implements ProtocolNode {
     /** A follower skips ticks, except for this long after a message that can start one of its timeouts. */
     private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(1);
 
+    /** With fewer cells the leader's packets suffice, and shares would only divide the wallet's part. */
+    public static final int MIN_DELEGATED_CELL_COUNT = 48;
+
     private record Sample(long startNanos, List<byte[]> bodies, Consumer<List<byte[]>> callback) {}
 
     private final Timeouts timeouts;
@@ -48,6 +51,8 @@ public final class WalletReplica implements ProtocolNode {
     private final CatalogService catalogService = new CatalogService();
     private final Set<Connection> connections = new LinkedHashSet<>();
     private final NavigableMap<Long, Sample> samples = new TreeMap<>();
+    private final GrantDelegate delegate;
+    private int minDelegatedCellCount = MIN_DELEGATED_CELL_COUNT;
     private Ledger ledger;
     private @Nullable WalletLeader leader;
     private List<String> memberAddresses = List.of();
@@ -61,6 +66,7 @@ public final class WalletReplica implements ProtocolNode {
         this.timeouts = timeouts;
         this.timekeeper = new Timekeeper(clock);
         this.log = log;
+        this.delegate = new GrantDelegate(clock);
         this.listener = listener;
         this.ticker = new Ticker(clock, Ticker.IDLE_INTERVAL_NANOS);
         this.leadershipRequester = new LeadershipRequester(log, ticker);
@@ -69,6 +75,10 @@ public final class WalletReplica implements ProtocolNode {
 
     public Ledger getLedger() {
         return ledger;
+    }
+
+    public void setMinDelegatedCellCount(int cellCount) {
+        minDelegatedCellCount = cellCount;
     }
 
     public Timekeeper getTimekeeper() {
@@ -122,7 +132,13 @@ public final class WalletReplica implements ProtocolNode {
 
     private void startServing() {
         LedgerClock clock = timekeeper.getLedgerClock();
-        leader = new WalletLeader(ledger, new CommandPipeline(leaderTerm, log, clock), timeouts, clock, listener);
+        leader = new WalletLeader(
+                ledger,
+                new CommandPipeline(leaderTerm, log, clock),
+                timeouts,
+                clock,
+                listener,
+                () -> minDelegatedCellCount);
         connections.forEach(this::sendTokens);
         connections.forEach(leader::onConnected);
     }
@@ -150,6 +166,9 @@ public final class WalletReplica implements ProtocolNode {
 
     @Override
     public void onMessage(Connection connection, Message message) {
+        if (delegate.tryAcceptMessage(connection, message, leaderTerm)) {
+            return;
+        }
         if (!(message instanceof Message.LatencyProbe latency) || latency.isFasterThanLeader()) {
             recordActivity();
         }
@@ -175,6 +194,7 @@ public final class WalletReplica implements ProtocolNode {
     public void onClosed(Connection connection) {
         connections.remove(connection);
         catalogService.onClosed(connection);
+        delegate.onClosed(connection);
         leadershipRequester.onClosed(connection);
         if (leader != null) {
             leader.onClosed(connection);
@@ -210,13 +230,16 @@ public final class WalletReplica implements ProtocolNode {
             sample.callback().accept(sample.bodies());
         }
         catalogService.sendChanges(ledger.getCampaigns().getCatalog(), ticker);
+        long delegateNanos = delegate.sendReportIfDue();
         if (leader != null) {
             return leader.poll();
         }
-        return ticker.getNanosUntilTick(
-                leaderTerm == 0 && ticker.hasElapsed(lastActivityNanos, ACTIVE_PERIOD)
-                        ? Ticker.IDLE_INTERVAL_NANOS
-                        : Timeouts.TICK_NANOS);
+        return Math.min(
+                delegateNanos,
+                ticker.getNanosUntilTick(
+                        leaderTerm == 0 && ticker.hasElapsed(lastActivityNanos, ACTIVE_PERIOD)
+                                ? Ticker.IDLE_INTERVAL_NANOS
+                                : Timeouts.TICK_NANOS));
     }
 
     /** Tokens precede the leader's other messages, so a node never renews its lease with outdated ones. */

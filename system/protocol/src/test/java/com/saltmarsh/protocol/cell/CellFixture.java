@@ -21,6 +21,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 
 /** The funding components of a cell with two campaigns, one stream and no slices. */
@@ -40,6 +41,7 @@ abstract class CellFixture {
     final GrantLimiter limiter = new GrantLimiter(clock, DEADLINE_NANOS);
     final List<String> logRecords = new ArrayList<>();
     final WalletLink link = new WalletLink();
+    final GrantRoute route = new GrantRoute(link, Map.of());
     CellConfig config;
     long logPosition;
     LeaseLog log;
@@ -75,6 +77,7 @@ abstract class CellFixture {
                 config,
                 clock,
                 link,
+                route,
                 wallet,
                 unusedGrants,
                 limiter,
@@ -84,7 +87,7 @@ abstract class CellFixture {
         stream = new BidderStream(1, log, WitnessPolicy.NONE, GatewayTuning.create(DEADLINE_NANOS));
         wallet.addBidder(stream.slices);
         funder = new OfferFunder(wallet, selector, unusedGrants, reporter, ticker);
-        grants = new GrantRequester(1, funder, selector, limiter, link, clock, config);
+        grants = new GrantRequester(1, funder, selector, limiter, link, route, clock, config);
     }
 
     boolean canAwaitRecall() {

@@ -18,7 +18,7 @@ class DeferredGrantTest extends CellFixture {
     @BeforeEach
     void useLongDeadline() {
         config = new CellConfig(config.terms(), LONG_DEADLINE, config.timeouts());
-        grants = new GrantRequester(1, funder, selector, limiter, link, clock, config);
+        grants = new GrantRequester(1, funder, selector, limiter, link, route, clock, config);
     }
 
     @Override
