@@ -20,8 +20,7 @@ import {
   formatFlight,
   formatPercent,
   formatQuantity,
-  formatRate,
-} from "./format.js";
+  formatRate, formatTotal } from "./format.js";
 import { useAction, useResource } from "./hooks.js";
 
 const PAGE_SIZE = 50;
@@ -85,8 +84,8 @@ function Totals({ totals, isStale }) {
   return html`
     <div class="statistics ${isStale && "is-stale"}">
       <${Statistic} label="Campaigns" value=${formatCount(totals.campaign_count)} note="In this selection" />
-      <${Statistic} label="Budget" value=${formatDollars(totals.budget_micros)} note="Over whole flights" />
-      <${Statistic} label="Spent" value=${formatDollars(totals.spent_micros)} note="${formatPercent(spentShare)} of the budget" />
+      <${Statistic} label="Budget" value=${formatTotal(totals.budget_micros)} note="Over whole flights" />
+      <${Statistic} label="Spent" value=${formatTotal(totals.spent_micros)} note="${formatPercent(spentShare)} of the budget" />
       <${Statistic} label="Spend rate" value=${formatRate(totals.spend_micros_per_second)} note="Over the last 10 s" />
     </div>`;
 }

@@ -57,7 +57,7 @@ function Sample({ sample }) {
     </ul>`;
 }
 
-/** A replay indexes all campaigns, so it runs only when `version` changes, and on request. @param {{id: string, version: string}} props */
+/** A replay costs the replica up to seconds of CPU time, so it runs only when `version` changes, and on request. @param {{id: string, version: string}} props */
 export function ExplainCard({ id, version }) {
   const explanation = useResource(
     version,

@@ -38,7 +38,7 @@ function FieldInput({ field, value, error, isReadOnly, onChange }) {
   if (type.choices) {
     control = html`<select ...${attributes}>${type.choices.map((choice) => html`<option>${choice}</option>`)}</select>`;
   } else if (type.inputType === "textarea") {
-    control = html`<textarea rows=${field.columnCount === 12 ? 5 : 2} spellcheck=${false} ...${attributes} />`;
+    control = html`<textarea rows=${field.columnCount === 12 ? 5 : 3} spellcheck=${false} ...${attributes} />`;
   } else if (type.prefix) {
     control = html`<div class="input-group"><span class="input-group-text">${type.prefix}</span>${control}</div>`;
   }

@@ -9,6 +9,7 @@ const LOCALE = "en-US";
 const CURRENCY = /** @type {const} */ ({ style: "currency", currency: "USD" });
 const CENTS = new Intl.NumberFormat(LOCALE, CURRENCY);
 const EXACT = new Intl.NumberFormat(LOCALE, { ...CURRENCY, maximumFractionDigits: TOTAL_SCALE });
+const COMPACT = new Intl.NumberFormat(LOCALE, { ...CURRENCY, notation: "compact", maximumFractionDigits: 2 });
 const COUNT = new Intl.NumberFormat(LOCALE, { maximumFractionDigits: 0 });
 const PERCENT = new Intl.NumberFormat(LOCALE, {
   style: "percent",
@@ -40,6 +41,11 @@ export function parseDecimal(text, scale) {
 /** Rounds to cents, except an amount that would round to zero. @param {Micros} micros @returns {string} */
 export function formatDollars(micros) {
   return (micros < 10_000 ? EXACT : CENTS).format(formatDecimal(micros, TOTAL_SCALE));
+}
+
+/** Abbreviates $100 million and more, which would not fit a statistic. @param {Micros} micros @returns {string} */
+export function formatTotal(micros) {
+return micros < 1e14 ? formatDollars(micros) : COMPACT.format(formatDecimal(micros, TOTAL_SCALE));
 }
 
 /** @param {Micros} micros @returns {string} */

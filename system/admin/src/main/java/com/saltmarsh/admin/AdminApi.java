@@ -52,6 +52,7 @@ public final class AdminApi {
                 2, Thread.ofPlatform().name("spend-sampler-", 0).daemon().factory());
         var _ = executor.scheduleWithFixedDelay(
                 this::sampleSpend, 0, DeliveryMonitor.SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = executor.scheduleWithFixedDelay(explain::dropIdleIndex, 1, 1, TimeUnit.MINUTES);
         startSamplingReportAges(executor);
     }
 

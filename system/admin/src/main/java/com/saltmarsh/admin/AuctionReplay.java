@@ -13,10 +13,8 @@ import com.saltmarsh.campaign.ListCodec;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
-import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.model.CampaignDefinition;
-import com.saltmarsh.protocol.model.RefusedPrice;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -53,9 +51,10 @@ final class AuctionReplay {
     record Exclusion(String rule, String description, int impressions) {}
 
     private final CampaignTable campaigns;
+    private final ReplayIndex replayIndex;
     private final long nowMillis;
     private final CampaignExplainer explainer;
-    private final Map<String, ExclusionSet> listsById = new HashMap<>();
+
     private final Map<Rule, Integer> exclusionCounts = new EnumMap<>(Rule.class);
     private final Map<Integer, Campaign> decodedWinners = new HashMap<>();
     private @Nullable CampaignIndex catalogIndex;
@@ -67,9 +66,12 @@ final class AuctionReplay {
     private long lowestFloorMicros = Long.MAX_VALUE;
     private long lowestWinningPriceMicros = Long.MAX_VALUE;
 
-    private AuctionReplay(CampaignTable campaigns, Campaign campaign, long nowMillis) {
+    private AuctionReplay(CampaignTable campaigns, ReplayIndex replayIndex, Campaign campaign, long nowMillis) {
+        this.replayIndex = replayIndex;
+
         this.campaigns = campaigns;
         this.nowMillis = nowMillis;
+        Map<String, ExclusionSet> listsById = new HashMap<>();
         for (int index : campaigns.getCatalog().getListIndexes()) {
             CampaignDefinition definition = campaigns.getDefinition(index);
             listsById.compute(
@@ -78,8 +80,9 @@ final class AuctionReplay {
         explainer = new CampaignExplainer(campaign, listsById);
     }
 
-    static Result replayRequests(List<byte[]> bodies, CampaignTable campaigns, Campaign campaign, long nowMillis) {
-        var replay = new AuctionReplay(campaigns, campaign, nowMillis);
+    static Result replayRequests(
+            List<byte[]> bodies, CampaignTable campaigns, ReplayIndex replayIndex, Campaign campaign, long nowMillis) {
+        var replay = new AuctionReplay(campaigns, replayIndex, campaign, nowMillis);
         var parser = new BidRequestParser();
         int requestCount = 0;
         for (byte[] body : bodies) {
@@ -146,20 +149,7 @@ final class AuctionReplay {
 
     private CampaignIndex getCatalogIndex() {
         if (catalogIndex == null) {
-            catalogIndex = new CampaignIndex(0);
-            Accounts accounts = campaigns.getAccounts();
-            listsById.forEach(catalogIndex::putList);
-            for (int index = 0; index < campaigns.size(); index++) {
-                if (campaigns.getDefinition(index).isList()) {
-                    continue;
-                }
-                catalogIndex.put(index, campaigns.getCampaign(index));
-                long unspentMicros = accounts.getUnleasedMicros(index) + accounts.get(index, Accounts.Field.LEASED);
-                catalogIndex.setRefusedPrice(
-                        index,
-                        RefusedPrice.computeRefusedPrice(
-                                unspentMicros, campaigns.getDefinition(index).maxPriceMicros()));
-            }
+            catalogIndex = replayIndex.update(campaigns);
         }
         return catalogIndex;
     }

@@ -9,6 +9,7 @@ import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.protocol.ledger.SpendReport;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,10 +31,14 @@ final class ExplainEndpoint {
             boolean stale,
             AuctionReplay.Result sample) {}
 
+    private static final Duration INDEX_TTL = Duration.ofMinutes(10);
+
     private final WalletAccess wallet;
     private final LedgerClient ledgerClient;
     private final Clock clock;
     private final ReportAgeMonitor reportAges;
+    private volatile ReplayIndex replayIndex = new ReplayIndex();
+    private volatile long lastCallNanos;
 
     ExplainEndpoint(WalletAccess wallet, Clock clock, ReportAgeMonitor reportAges) {
         this.reportAges = reportAges;
@@ -42,8 +47,17 @@ final class ExplainEndpoint {
         this.clock = clock;
     }
 
+    /** Frees the index of the campaigns once no call has used it for {@link #INDEX_TTL}. */
+    void dropIdleIndex() {
+        if (clock.getNanos() - lastCallNanos > INDEX_TTL.toNanos()) {
+            replayIndex = new ReplayIndex();
+            lastCallNanos = clock.getNanos();
+        }
+    }
+
     /** Synchronized, so that replays use at most one core and one campaign index. */
     synchronized void explainCampaign(HttpExchange exchange) {
+        lastCallNanos = clock.getNanos();
         int index = ledgerClient.requireCampaignIndex(exchange.getPathParameter("id"));
         List<byte[]> requests = wallet.requestSamples().join();
         long nowMillis = clock.getEpochMillis();
@@ -53,7 +67,7 @@ final class ExplainEndpoint {
         SpendReport report = ledger.getSpendReport(index, nowMillis, overdueLeases);
         boolean isStale = report.isStale(clock.getEpochMillis());
         AuctionReplay.Result sample =
-                AuctionReplay.replayRequests(requests, ledger.getCampaigns(), campaign, nowMillis);
+                AuctionReplay.replayRequests(requests, ledger.getCampaigns(), replayIndex, campaign, nowMillis);
         List<Reason> reasons = new ArrayList<>();
         addScheduleReasons(campaign, Instant.ofEpochMilli(nowMillis), reasons);
         addBudgetReasons(
