@@ -20,7 +20,9 @@ import {
   formatFlight,
   formatPercent,
   formatQuantity,
-  formatRate, formatTotal } from "./format.js";
+  formatRate,
+  formatTotal,
+} from "./format.js";
 import { useAction, useResource } from "./hooks.js";
 
 const PAGE_SIZE = 50;

@@ -45,7 +45,7 @@ export function formatDollars(micros) {
 
 /** Abbreviates $100 million and more, which would not fit a statistic. @param {Micros} micros @returns {string} */
 export function formatTotal(micros) {
-return micros < 1e14 ? formatDollars(micros) : COMPACT.format(formatDecimal(micros, TOTAL_SCALE));
+  return micros < 1e14 ? formatDollars(micros) : COMPACT.format(formatDecimal(micros, TOTAL_SCALE));
 }
 
 /** @param {Micros} micros @returns {string} */

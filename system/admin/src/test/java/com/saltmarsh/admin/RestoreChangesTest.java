@@ -62,6 +62,32 @@ class RestoreChangesTest extends RestoreFixture {
     }
 
     @Test
+    void restoresListsThatWereChangedOrDeletedAfterTheBackup() throws Exception {
+        String smallList = "{\"type\": \"segments\", \"values\": [\"a\"]}";
+        admin.sendRequest("PUT", "/v1/lists/changed", smallList).expectStatus(201);
+        admin.sendRequest("PUT", "/v1/lists/deleted", smallList).expectStatus(201);
+        takeBackup();
+        String values = IntStream.range(1, 100_000)
+                .mapToObj(index -> "\"s" + index + "\"")
+                .collect(Collectors.joining(",", "[", ","));
+        admin.sendRequest("PUT", "/v1/lists/changed", smallList.replace("[", values))
+                .expectStatus(200);
+        admin.sendRequest("DELETE", "/v1/lists/deleted", "").expectStatus(200);
+        admin.sendRequest("PUT", "/v1/lists/created", smallList).expectStatus(201);
+        admin.importCampaigns("", "id,name,excluded_list_ids\nsale,Sale,created\n", "text/csv")
+                .expectStatus(200);
+        JsonNode expectedLists = admin.getJson("/v1/lists");
+        JsonNode expectedCampaigns = listCampaigns();
+
+        restartFromBackup(backupBytes);
+        admin.sendRequest("PUT", "/v1/lists/created", smallList).expectStatus(503);
+        sendPost(FINISH_RESTORE, 200);
+
+        assertThat(admin.getJson("/v1/lists")).isEqualTo(expectedLists);
+        assertThat(listCampaigns()).isEqualTo(expectedCampaigns);
+    }
+
+    @Test
     void restoresPauseWhileNoGatewayHadLease() throws Exception {
         sendPost(SALE + ":pause", 200);
         assertPausedAfterRestore();
