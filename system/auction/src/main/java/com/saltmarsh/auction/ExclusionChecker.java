@@ -3,7 +3,6 @@ package com.saltmarsh.auction;
 import com.saltmarsh.campaign.Countries;
 import com.saltmarsh.campaign.Domains;
 import com.saltmarsh.campaign.ExclusionSet;
-import com.saltmarsh.campaign.ExclusionSet.Type;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.Spans;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Tests a query's request against exclusions. It hashes a value only once a candidate excludes by its type. Reused. */
 final class ExclusionChecker {
-    private static final int TYPE_COUNT = Type.values().length;
+    private static final int TYPE_COUNT = ExclusionSet.Type.values().length;
     /** No excluded domain is longer, in bytes of Punycode or UTF-8. */
     private static final int MAX_DOMAIN_BYTES = 1024;
 
@@ -75,7 +74,7 @@ final class ExclusionChecker {
         }
     }
 
-    private LongArrayList getHashes(Type type) {
+    private LongArrayList getHashes(ExclusionSet.Type type) {
         dropOutdatedResults();
         LongArrayList hashes = hashesByType[type.ordinal()];
         if ((loadedTypeMask & (1 << type.ordinal())) == 0) {

@@ -1,7 +1,6 @@
 package com.saltmarsh.auction;
 
 import com.saltmarsh.campaign.ExclusionSet;
-import com.saltmarsh.campaign.ExclusionSet.Type;
 import com.saltmarsh.campaign.Exclusions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +25,9 @@ record ExclusionClass(ExclusionSet domains, ExclusionSet countries, ExclusionSet
 
     static ExclusionClass of(Exclusions exclusions) {
         return new ExclusionClass(
-                ExclusionSet.of(Type.DOMAINS, exclusions.domains()),
-                ExclusionSet.of(Type.COUNTRIES, exclusions.countries()),
-                ExclusionSet.of(Type.SEGMENTS, exclusions.segments()),
+                ExclusionSet.of(ExclusionSet.Type.DOMAINS, exclusions.domains()),
+                ExclusionSet.of(ExclusionSet.Type.COUNTRIES, exclusions.countries()),
+                ExclusionSet.of(ExclusionSet.Type.SEGMENTS, exclusions.segments()),
                 exclusions.listIds());
     }
 

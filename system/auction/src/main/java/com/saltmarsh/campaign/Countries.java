@@ -15,7 +15,7 @@ public final class Countries {
 
     private static final String[] ALPHA3_CODES = INDEX_BY_CODE.keySet().stream()
             .filter(code -> code.length() == 3)
-            .sorted(Comparator.comparing(Countries::findIndex))
+            .sorted(Comparator.comparingInt(Countries::findIndex))
             .toArray(String[]::new);
 
     private Countries() {}

@@ -79,9 +79,6 @@ final class SyntheticMarket {
                     "https://a.example",
                     List.of(new NativeAd.Image(3, "https://a.example/a.png", 600, 314, "")),
                     List.of(new NativeAd.Data(1, "Sponsor"))));
-    private static final String NATIVE_REQUEST = """
-            {"ver":"1.2","assets":[{"id":1,"required":1,"title":{"len":25}},\
-            {"id":2,"required":1,"img":{"type":3,"wmin":%d,"hmin":100}},{"id":3,"data":{"type":%d,"len":25}}]}""";
 
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -223,7 +220,9 @@ final class SyntheticMarket {
         appendList(json, "api", drawList(0.4, 3, List.of(3, 5, 7)));
         json.append('}');
         if (random.nextInt(20) == 0) {
-            String request = NATIVE_REQUEST.formatted(random.nextInt(800), random.nextInt(1, 3));
+            String request = """
+            {"ver":"1.2","assets":[{"id":1,"required":1,"title":{"len":25}},\
+            {"id":2,"required":1,"img":{"type":3,"wmin":%d,"hmin":100}},{"id":3,"data":{"type":%d,"len":25}}]}""".formatted(random.nextInt(800), random.nextInt(1, 3));
             json.append(",\"native\":{\"request\":")
                     .append(random.nextBoolean() ? request : '"' + request.replace("\"", "\\\"") + '"')
                     .append('}');
