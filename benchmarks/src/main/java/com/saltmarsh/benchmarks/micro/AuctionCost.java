@@ -153,7 +153,7 @@ public final class AuctionCost implements ToDoubleFunction<String> {
 
     /** Sends each request through a loopback connection, as a worker receives it, and times only the auction. */
     private double measureMicrosBetweenSystemCalls() {
-        int requestCount = 4000;
+        int requestCount = 16_000;
         long totalNanos = 0;
         ByteBuffer buffer = ByteBuffer.allocateDirect(1024);
         try (var server = ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
