@@ -1,5 +1,7 @@
 package com.saltmarsh.auction;
 
+import static com.saltmarsh.auction.CreativeFilters.KIND_COUNT;
+
 import java.util.Arrays;
 import java.util.function.IntFunction;
 
@@ -11,6 +13,10 @@ final class ChunkBitmaps {
     private static final long[] NO_SCHEDULES = {};
 
     private final long[] slotsBySignatureBit = new long[Long.SIZE];
+
+    /** For each slot and each kind of creative filter, the slots with the same filter. */
+    private final long[] slotsWithSameFilter = new long[PostingList.CHUNK_CAPACITY * KIND_COUNT];
+
     private long[] chunk;
     private long maxPriceMicros;
 
@@ -21,6 +27,7 @@ final class ChunkBitmaps {
         this.chunk = chunk;
         for (int slot = 0; slot < PostingList.getSize(chunk); slot++) {
             flipSignatureBits(slot, getWord(slot, Postings.SIGNATURE));
+            addFilters(slot, /* slotCount= */ slot + 1);
             addLimits(slot, campaigns);
         }
     }
@@ -37,6 +44,17 @@ final class ChunkBitmaps {
         for (int offset = 2; offset < schedules.length; offset += 3) {
             schedules[offset] += schedules[offset] & higherSlots;
         }
+        int size = PostingList.getSize(chunk);
+        System.arraycopy(
+                slotsWithSameFilter,
+                slot * KIND_COUNT,
+                slotsWithSameFilter,
+                (slot + 1) * KIND_COUNT,
+                (size - 1 - slot) * KIND_COUNT);
+        for (int index = 0; index < size * KIND_COUNT; index++) {
+            slotsWithSameFilter[index] += slotsWithSameFilter[index] & higherSlots;
+        }
+        addFilters(slot, size);
         addLimits(slot, campaigns);
     }
 
@@ -45,6 +63,16 @@ final class ChunkBitmaps {
         chunk = newChunk;
         for (int bit = 0; bit < Long.SIZE; bit++) {
             slotsBySignatureBit[bit] = removeBit(slotsBySignatureBit[bit], slot);
+        }
+        int size = PostingList.getSize(chunk);
+        System.arraycopy(
+                slotsWithSameFilter,
+                (slot + 1) * KIND_COUNT,
+                slotsWithSameFilter,
+                slot * KIND_COUNT,
+                (size - slot) * KIND_COUNT);
+        for (int index = 0; index < size * KIND_COUNT; index++) {
+            slotsWithSameFilter[index] = removeBit(slotsWithSameFilter[index], slot);
         }
         int keptLength = 0;
         for (int offset = 0; offset < schedules.length; offset += 3) {
@@ -56,7 +84,7 @@ final class ChunkBitmaps {
         }
         schedules = keptLength == schedules.length ? schedules : Arrays.copyOf(schedules, keptLength);
         maxPriceMicros = 0;
-        for (int index = 0; index < PostingList.getSize(chunk); index++) {
+        for (int index = 0; index < size; index++) {
             maxPriceMicros = Math.max(maxPriceMicros, Postings.getMaxPriceMicros(getWord(index, Postings.LIMITS)));
         }
     }
@@ -93,14 +121,23 @@ final class ChunkBitmaps {
         return scheduledSlots;
     }
 
-    /** Returns those of {@code slots} that have the same creative filter of {@code kind} as the lowest one. */
-    long findSlotsWithSameFilter(int kind, long slots) {
-        int filterId = getFilterId(kind, Long.numberOfTrailingZeros(slots));
-        long sameSlots = 0;
-        for (long bits = slots; bits != 0; bits &= bits - 1) {
-            sameSlots |= getFilterId(kind, Long.numberOfTrailingZeros(bits)) == filterId ? bits & -bits : 0;
+    /** Returns the slots that have the same creative filter of {@code kind} as {@code slot}. */
+    long findSlotsWithSameFilter(int kind, int slot) {
+        return slotsWithSameFilter[slot * KIND_COUNT + kind];
+    }
+
+    private void addFilters(int slot, int slotCount) {
+        for (int kind = 0; kind < KIND_COUNT; kind++) {
+            int filterId = getFilterId(kind, slot);
+            long sameSlots = 0;
+            for (int other = 0; other < slotCount; other++) {
+                if (getFilterId(kind, other) == filterId) {
+                    sameSlots |= 1L << other;
+                    slotsWithSameFilter[other * KIND_COUNT + kind] |= 1L << slot;
+                }
+            }
+            slotsWithSameFilter[slot * KIND_COUNT + kind] = sameSlots;
         }
-        return sameSlots;
     }
 
     private int getFilterId(int kind, int slot) {

@@ -68,7 +68,7 @@ final class PostingScanner {
         for (int index = PostingList.getChunkIndex(startPosition); index < list.getChunkCount(); index++) {
             query.work.countSteps(CHUNK_STEPS);
             long[] chunk = list.getChunk(index);
-            // Most searches end after a few postings, for which bitmaps would only add cache misses and memory.
+            // Most searches end after a few postings, for which bitmaps would only add cache misses.
             ChunkBitmaps bitmaps = index == 0 ? null : list.getBitmaps(index);
             slots &= bitmaps == null ? getUsedSlots(chunk) : findSlots(bitmaps, pricing);
             slots = slots == 0 ? 0 : skipSlots(chunk, bitmaps, slots, pricing, minPriceMicros);
@@ -97,7 +97,6 @@ final class PostingScanner {
     private long skipSlots(
             long[] chunk, @Nullable ChunkBitmaps bitmaps, long initialSlots, Pricing pricing, long minPriceMicros) {
         long slots = initialSlots;
-        boolean isSearchingEqualFilters = true;
         while (slots != 0) {
             query.work.countSteps(POSTING_STEPS);
             int slot = Long.numberOfTrailingZeros(slots);
@@ -123,10 +122,8 @@ final class PostingScanner {
                 if (!isExcluded && kind == CreativeFilterCache.NO_KIND && isScheduled(signature, sortKey)) {
                     break;
                 }
-                if (kind != CreativeFilterCache.NO_KIND && bitmaps != null && isSearchingEqualFilters) {
-                    excludedSlots = bitmaps.findSlotsWithSameFilter(kind, slots);
-                    // The search reads each remaining slot, which pays only if it excludes many.
-                    isSearchingEqualFilters = 4 * Long.bitCount(excludedSlots) >= Long.bitCount(slots);
+                if (kind != CreativeFilterCache.NO_KIND && bitmaps != null) {
+                    excludedSlots = bitmaps.findSlotsWithSameFilter(kind, slot);
                 }
             }
             slots &= ~excludedSlots;
