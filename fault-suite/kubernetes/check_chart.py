@@ -1,6 +1,7 @@
 """Installs the chart as docs/kubernetes.md says, and changes the cluster under load. `run` starts it in new namespaces."""
 
 import collections
+import contextlib
 import http.client
 import json
 import os
@@ -215,12 +216,10 @@ class ChartCheck:
         claim_uid = require_api("GET", claim_path)["metadata"]["uid"]
         run_command("helm", "uninstall", "saltmarsh", "--namespace", NAMESPACE)
         wait_until("the replica has exited", lambda: self.kubelet.find_pod("saltmarsh-wallet-0").exit_status is not None)
-        try:
+        with contextlib.suppress(RuntimeError):
             self.run_helm("install", "--set", "format=true")
-        except RuntimeError as error:
-            print_step(str(error))
-        else:
-            raise AssertionError("a second installation has formatted a ledger")
+        job_log = self.kubelet.list_pods()[-1].log_file.read_text()
+        assert "already belongs to a cluster" in job_log, f"the last pod logged: {job_log}"
         metadata = require_api("GET", claim_path)["metadata"]
         assert metadata["uid"] == claim_uid and "deletionTimestamp" not in metadata, f"the claim has metadata={metadata}"
 

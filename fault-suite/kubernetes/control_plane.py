@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-HOST_ADDRESS = "10.77.0.1"
+HOST_ADDRESS = "192.0.2.1"
 API_PORT = 6443
 TOKEN = "chart-check"
 WAIT_TIMEOUT_SECONDS = 120

@@ -23,7 +23,7 @@ CHECKOUT = Path(__file__).resolve().parents[2]
 NAMESPACE = "ads"
 API_PATH = f"/api/v1/namespaces/{NAMESPACE}"
 ZONE_LABEL = "topology.kubernetes.io/zone"
-ZONES_BY_NODE = {f"node-{index}": f"zone-{index % 3}" for index in range(6)}
+ZONES_BY_NODE = {f"machine-{letter}": f"zone-{index % 3}" for index, letter in enumerate("abcdef")}
 POLL_SECONDS = 0.1
 
 
@@ -53,7 +53,7 @@ class NameServer:
 
     def update_records(self) -> None:
         # The name "wallets.test" has every replica's address, one that drops packets, and one that refuses connections.
-        lines = ["10.77.0.254 wallets.test", f"{HOST_ADDRESS} wallets.test"]
+        lines = ["192.0.2.254 wallets.test", f"{HOST_ADDRESS} wallets.test"]
         for endpoint_slice in require_api("GET", f"/apis/discovery.k8s.io/v1/namespaces/{NAMESPACE}/endpointslices")["items"]:
             service = endpoint_slice["metadata"]["labels"]["kubernetes.io/service-name"]
             for endpoint in endpoint_slice["endpoints"] or []:
@@ -75,7 +75,7 @@ class Pod:
         self.manifest = manifest
         self.name: str = manifest["metadata"]["name"]
         self.index = index
-        self.address = f"10.77.0.{index}"
+        self.address = f"192.0.2.{index}"
         self.volume_root = directory / "volumes"
         self.log_file = directory / f"{self.name}-{index}.log"
         (self.container,) = manifest["spec"]["containers"]
