@@ -17,7 +17,7 @@ The JVM's name cache was already down to 1 s. Two faults remained.
 Replicas advertise names, because a Raft member is its address. Gateways and bidders advertise their pod's IP address, so that a
 cluster's DNS cache, often 30 s, cannot delay them.
 
-From the publication of a record, on three shared CPUs: a gateway reached a replica after DNS_GATEWAY, and HAProxy sent a gateway requests after DNS_HAPROXY.
+From the publication of a record, on three shared CPUs: a gateway reached a replica after 0.4 and 1.3 s, and HAProxy sent a gateway requests after 0.2 and 0.6 s.
 
 ## Formatting
 

@@ -46,7 +46,10 @@ record MemoryBudget(long limitBytes, long maxHeapBytes, long nonHeapBytes) {
                     "this node does not fit its memory limit of %d MiB: its heap can grow to %d MiB, and it needs %d MiB outside the heap; raise the limit, or lower -Xmx in SALTMARSH_JVM_OPTIONS. See \"Memory and CPU limits\" in docs/deployment.md"
                             .formatted(limitBytes >> 20, maxHeapBytes >> 20, nonHeapBytes >> 20));
         }
-        // The JVM's message for a full heap has no figures, and a large catalog can fill it before any warning.
+    }
+
+    /** The JVM's message for a full heap has no figures, and a large catalog can fill it before any warning. */
+    void logLimits() {
         LOG.info(
                 "The heap can grow to {} MiB, under a memory limit of {} MiB. If this node exits with an OutOfMemoryError, raise the limit or -Xmx",
                 maxHeapBytes >> 20,
