@@ -1,6 +1,7 @@
 package com.saltmarsh.admin;
 
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
+import com.saltmarsh.wire.UnknownVersionException;
 import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -68,6 +69,8 @@ public record WalletBackup(long timeMillis, LedgerSnapshot snapshot, List<Path> 
                         StandardOpenOption.DSYNC));
             }
             return new WalletBackup(timeMillis, snapshot, historyFiles, content.getFormatVersion());
+        } catch (UnknownVersionException exception) {
+            throw new IOException("cannot read the backup: " + exception.getMessage(), exception);
         } catch (ZipException | EOFException | WireFormatException exception) {
             String reason = exception instanceof EOFException ? "unexpected end of file" : exception.getMessage();
             throw new IOException("the file is damaged, truncated or not a wallet backup: " + reason, exception);

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.util.Utils;
 import com.github.luben.zstd.ZstdIOException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import com.saltmarsh.wire.UnknownVersionException;
 import com.saltmarsh.wire.WireFormatException;
 import com.saltmarsh.wire.WireReader;
 import com.saltmarsh.wire.WireWriter;
@@ -87,6 +88,8 @@ public final class ChecksummedFile {
             } catch (UncheckedIOException exception) {
                 throw exception.getCause();
             }
+        } catch (UnknownVersionException exception) {
+            throw new IOException("cannot read file=%s: %s".formatted(file, exception.getMessage()), exception);
         } catch (ZstdIOException | WireFormatException exception) {
             throw new DamagedFileException(file, exception);
         }

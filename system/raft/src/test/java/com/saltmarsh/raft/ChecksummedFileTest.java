@@ -3,6 +3,7 @@ package com.saltmarsh.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.WireReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,17 @@ class ChecksummedFileTest {
     void writeFile(@TempDir Path directory) throws IOException {
         file = directory.resolve("state");
         ChecksummedFile.write(file, 1, output -> output.writeList(content, (text, _) -> output.writeString(text)));
+    }
+
+    @Test
+    void doesNotReportContentOfALaterReleaseAsDamaged() throws IOException {
+        ChecksummedFile.write(file, 1, output -> output.writeFormatVersion(9));
+
+        assertThatIOException()
+                .isThrownBy(() -> ChecksummedFile.read(
+                        file, 1, Codecs.deriveCodec(String.class).withVersion(8)::read))
+                .isNotInstanceOf(DamagedFileException.class)
+                .withMessageContaining("later release");
     }
 
     @Test

@@ -1,7 +1,7 @@
 package com.saltmarsh.wire;
 
 /** Thrown when bytes do not follow the binary format that their reader expects. */
-public final class WireFormatException extends RuntimeException {
+public sealed class WireFormatException extends RuntimeException permits UnknownVersionException {
     public WireFormatException(String message) {
         super(message);
     }

@@ -43,9 +43,11 @@ public final class WireReader {
     /** Reads the format version of the remaining input, which must be from 1 to {@code currentVersion}. */
     public void readFormatVersion(int currentVersion) {
         formatVersion = readInt();
-        if (formatVersion < 1 || formatVersion > currentVersion) {
-            throw new WireFormatException("formatVersion=%d is unknown: this build reads versions 1 to %d"
-                    .formatted(formatVersion, currentVersion));
+        if (formatVersion < 1) {
+            throw new WireFormatException("formatVersion=%d must be positive".formatted(formatVersion));
+        }
+        if (formatVersion > currentVersion) {
+            throw new UnknownVersionException(formatVersion, currentVersion);
         }
     }
 
