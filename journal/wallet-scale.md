@@ -1,3 +1,5 @@
+Superseded by [standing slices](standing-slices.md), as far as it concerns dense holdings and first slices.
+
 # The wallet at 128 cells, 400,000 campaigns and 8,000 bidders
 
 **Method.** `WALLET_COUNT=1 benchmarks/wallet-ceiling --cells 128 --bidders 8000 --campaigns 400000 --rates 1000000`, with a
