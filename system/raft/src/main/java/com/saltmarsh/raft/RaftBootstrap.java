@@ -26,6 +26,7 @@ public final class RaftBootstrap {
     public static ClusterIdentity formatWithSnapshot(
             Path dataDirectory, List<String> replicas, Consumer<WireWriter> snapshot, List<Path> attachedFiles)
             throws IOException, InterruptedException {
+        RaftLibraries.loadJRaft();
         Path pendingFile = dataDirectory.resolve(ClusterIdentity.PENDING_FILE_NAME);
         Path identityFile = dataDirectory.resolve(ClusterIdentity.FILE_NAME).toAbsolutePath();
         if (Files.exists(pendingFile) && Files.notExists(identityFile)) {

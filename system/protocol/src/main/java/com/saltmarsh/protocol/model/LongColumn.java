@@ -81,6 +81,7 @@ public final class LongColumn implements Writable {
         return pages[pageIndex];
     }
 
+    @SuppressWarnings("ReferenceEquality") // Only the shared page is known to be zero.
     public void forEachNonZero(Amounts.Visitor visitor) {
         for (int pageIndex = 0; pageIndex < pageCount; pageIndex++) {
             for (int offset = 0; offset < pageSize && pages[pageIndex] != ZERO_PAGE; offset++) {
