@@ -3,7 +3,6 @@
 
 A step is RATE, RATE/SECONDS, or RATE/SECONDS/PROFILER_OPTIONS, which also profiles the gateway with async-profiler.
 In place of RATE, "wrk OPTIONS" replays the same requests in a closed loop, and "h2load OPTIONS" repeats the first.
-A step NAME=VALUE writes that line to the file that the JVM option -Dsaltmarsh.knobs names, for experimental builds.
 """
 
 import argparse
@@ -12,8 +11,10 @@ import json
 import os
 import re
 import shutil
+import signal
 import ssl
 import subprocess
+import time
 import urllib.request
 from pathlib import Path
 
@@ -72,11 +73,6 @@ def run_client(rate: str, seconds: str, url: str, options: argparse.Namespace, t
 
 
 def run_step(step: str, options: argparse.Namespace, manifest: dict) -> None:
-    if "=" in step.split("/")[0]:
-        with open(options.directory / "knobs", "a") as knobs:
-            print(step.replace(",", "\n"), file=knobs)
-        print(step)
-        return
     rate, seconds, profile = (step.split("/", 2) + ["", ""])[:3]
     seconds = seconds or "5"
     gateway = next(node for node in manifest["nodes"] if node["role"] == "gateway")
@@ -94,6 +90,21 @@ def run_step(step: str, options: argparse.Namespace, manifest: dict) -> None:
     print(rate, result.strip(), *(f"{name}={count / float(seconds):.0f}" for name, count in counters.items()), "|", *(f"{group}={nanos / answer_count / 1000:.3g}" for group, nanos in sorted(times.items())), flush=True)
 
 
+def restart_with_https(gateway: dict, directory: Path) -> None:
+    """`cluster up` waits for readiness over plain HTTP, so the certificate is added afterwards."""
+    subprocess.run(
+        ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc", "-subj", "/CN=gateway",
+         "-keyout", directory / "key.pem", "-out", directory / "certificate.pem"], check=True, capture_output=True)
+    cpus = os.sched_getaffinity(gateway["pid"])
+    os.kill(gateway["pid"], signal.SIGTERM)
+    time.sleep(4)
+    gateway["pid"] = subprocess.Popen(
+        [*gateway["command"], f"--https-certificate={directory}/certificate.pem", f"--https-key={directory}/key.pem"],
+        preexec_fn=lambda: os.sched_setaffinity(0, cpus), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL).pid
+    gateway["http_url"] = gateway["http_url"].replace("http:", "https:")
+    time.sleep(10)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True, help="for the cluster and the generated files")
@@ -103,11 +114,11 @@ def main() -> None:
     parser.add_argument("--client-threads", type=int, default=1)
     parser.add_argument("--connections", type=int, default=1000)
     parser.add_argument("--base-port", default="7400")
+    parser.add_argument("--https", action="store_true", help="only for wrk and h2load")
     parser.add_argument("--node-option", action="append", default=[])
     parser.add_argument("steps", nargs="+")
     options = parser.parse_args()
     options.directory.mkdir(exist_ok=True)
-    (options.directory / "knobs").write_text("")
     subprocess.run(["gcc", "-O2", "-o", options.directory / "client", DIRECTORY / "client.c", "-lm"], check=True)
     if not (options.directory / "requests.ndjson").exists():
         subprocess.run([JAVA_BIN / "java", "-cp", options.root / "system/target/saltmarsh.jar", DIRECTORY / "WriteWorkload.java", options.directory], check=True)
@@ -117,7 +128,7 @@ def main() -> None:
     try:
         subprocess.run(
             ["taskset", "-c", options.system_cpus, *cluster, "up", "--data-dir", data_directory, "--gateways=1", "--bidders=3",
-             "--base-port", options.base_port, f"--node-option=gateway:-Dsaltmarsh.knobs={options.directory}/knobs",
+             "--base-port", options.base_port,
              *(f"--node-option={option}" for option in options.node_option)],
             check=True, capture_output=True)
         manifest = json.loads((data_directory / "cluster.json").read_text())
@@ -125,6 +136,8 @@ def main() -> None:
         urllib.request.urlopen(urllib.request.Request(
             wallet["http_url"] + "/v1/campaigns:import", (options.directory / "campaigns.ndjson").read_bytes(),
             {"Authorization": "Bearer " + manifest["admin_token"], "Content-Type": "application/x-ndjson"})).read()
+        if options.https:
+            restart_with_https(next(node for node in manifest["nodes"] if node["role"] == "gateway"), options.directory)
         for step in options.steps:
             run_step(step, options, manifest)
     finally:
