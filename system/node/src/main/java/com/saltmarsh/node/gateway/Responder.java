@@ -28,6 +28,9 @@ final class Responder {
     private static final Set<RequestStage> CELL_STAGES =
             EnumSet.of(RequestStage.BIDDER, RequestStage.STORE, RequestStage.WITNESS);
 
+    /** The rest of the deadline is for a late timer and the network. */
+    private static final double REFUSAL_DELAY_SHARE = 0.6;
+
     private static final Comparator<WorkerRequest> READ_ORDER = Comparator.comparingLong(request -> request.sequence);
 
     private final EventLoop loop;
@@ -36,6 +39,7 @@ final class Responder {
     private final WorkerAdmission admission;
     private final Consumer<WorkerRequest> resultSender;
     private final OpenRequests openRequests;
+    private final DelayedRefusals refusals;
 
     /** Their bids stay uncharged until the earlier requests of their connections are answered. */
     private final List<WorkerRequest> blockedRequests = new ArrayList<>();
@@ -49,6 +53,7 @@ final class Responder {
     /** {@code resultSender} returns a request to the cell, with its {@link WorkerRequest#deliveryResult}. */
     Responder(
             EventLoop loop,
+            long deadlineNanos,
             BidRenderer renderer,
             BidMetrics.Recorder metrics,
             WorkerAdmission admission,
@@ -58,6 +63,10 @@ final class Responder {
         this.metrics = metrics;
         this.admission = admission;
         this.resultSender = resultSender;
+        refusals = new DelayedRefusals(
+                loop,
+                (long) (REFUSAL_DELAY_SHARE * (double) deadlineNanos),
+                exchange -> sendNoBid(exchange, NoBidReason.OVERLOAD));
         openRequests = new OpenRequests(loop, this::expireRequests);
     }
 
@@ -99,6 +108,11 @@ final class Responder {
         metrics.recordLatency(exchange.getArrivalNanos());
     }
 
+    /** Sends an {@code overload} no-bid before the gateway's deadline. See {@link DelayedRefusals}. */
+    void refuseLater(BidExchange exchange, long nowNanos) {
+        refusals.addRefusal(exchange, nowNanos);
+    }
+
     void sendTimeout(BidExchange exchange, RequestStage stage) {
         sendNoBid(exchange, stage.getNoBidReason());
         metrics.recordTimeout(stage);
@@ -132,6 +146,9 @@ final class Responder {
 
     private void deliverBids(WorkerRequest request, Delivery delivery) {
         BidExchange exchange = request.exchange;
+        if (exchange.isBlocked()) {
+            refusals.sendAllRefusals();
+        }
         if (exchange.isBlocked()) {
             if (System.nanoTime() - delivery.expiryNanos < 0) {
                 blockedRequests.add(request);

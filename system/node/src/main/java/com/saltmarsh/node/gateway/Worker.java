@@ -46,7 +46,12 @@ final class Worker implements BidHandler {
         tmaxScanner = new TmaxScanner(cell.getDeadline());
         cellBatcher = new Batcher<>(loop, pool.inbox::addBatch);
         responder = new Responder(
-                loop, new BidRenderer(pool.templates, listener), metrics, admission, cellBatcher::addItem);
+                loop,
+                deadlineNanos,
+                new BidRenderer(pool.templates, listener),
+                metrics,
+                admission,
+                cellBatcher::addItem);
         answerBatcher = new Batcher<>(
                 cell.getLoop(), answers -> loop.execute(Halt.guardTask(() -> responder.writeAnswers(answers))));
     }
@@ -58,6 +63,8 @@ final class Worker implements BidHandler {
         boolean isAdmitted = admission.tryAdmit(waitNanos, pool.inbox.getDelayNanos(nowNanos), nowNanos);
         if (nowNanos - computeExpiryNanos(exchange, 0) >= 0) {
             responder.sendTimeout(exchange, RequestStage.READ);
+        } else if (!isAdmitted && tmaxScanner.findShortTmaxMillis(body) == 0) {
+            responder.refuseLater(exchange, nowNanos);
         } else if (!isAdmitted) {
             responder.sendNoBid(exchange, NoBidReason.OVERLOAD);
         } else {

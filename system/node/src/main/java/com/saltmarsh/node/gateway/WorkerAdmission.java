@@ -3,14 +3,14 @@ package com.saltmarsh.node.gateway;
 /**
  * Decides from a request's measured wait whether its worker takes it. After a stall, nearly every request that can still
  * be in time is admitted. The longer requests keep waiting, the lower the limit, so in overload the wait settles at a
- * fifth of the deadline, and lower if admitted requests time out. See journal/worker-admission.md.
+ * quarter of the deadline, and at a fifth if admitted requests time out. See journal/worker-admission.md.
  */
 final class WorkerAdmission {
     /** The limit is this share of the deadline, less {@link #MEAN_WAIT_MULTIPLE} times the mean wait. */
     private static final double MAX_WAIT_SHARE = 0.8;
 
-    private static final int MEAN_WAIT_MULTIPLE = 3;
-    private static final double MIN_WAIT_SHARE = 0.1;
+    private static final int MEAN_WAIT_MULTIPLE = 2;
+    private static final double MIN_WAIT_SHARE = 0.2;
 
     /** The time constant of the mean, in deadlines. One stall therefore barely lowers the limit. */
     private static final int MEAN_PERIOD_DEADLINES = 4;

@@ -54,10 +54,12 @@ class ResponderTest {
     private final BlockingQueue<Delivery.Result> results = new LinkedBlockingQueue<>();
     private final Responder responder = new Responder(
             loop,
+            LONG_MILLIS * 1_000_000,
             new BidRenderer(new TemplateCache(), (_, _) -> {}),
             metrics.createRecorder(),
             new WorkerAdmission(1, 0),
             request -> results.add(request.deliveryResult));
+    private boolean isRefusing;
     private TcpListener listener;
     private RawHttpClient client;
 
@@ -68,8 +70,13 @@ class ResponderTest {
                         loop, tokens, health, BidServer.Timeouts.of(Duration.ofMinutes(1)), (body, exchange) -> {
                             var request = new WorkerRequest(body, exchange, 0, null, null);
                             request.hasWholeDeadline = true;
-                            responder.addRequest(
-                                    request, getNanosAfter(Long.parseLong(new String(body, StandardCharsets.UTF_8))));
+                            if (isRefusing) {
+                                responder.refuseLater(exchange, System.nanoTime());
+                            } else {
+                                responder.addRequest(
+                                        request,
+                                        getNanosAfter(Long.parseLong(new String(body, StandardCharsets.UTF_8))));
+                            }
                             requests.add(request);
                         })
                 .listen(new HttpBinding(new Address("127.0.0.1", 0), null));
@@ -153,6 +160,30 @@ class ResponderTest {
 
         assertThat(client.readResponse().headers().get("X-No-Bid-Reason")).isEqualTo("no-match");
         assertThat(client.readResponse().headers().get("X-No-Bid-Reason")).isEqualTo("timeout");
+    }
+
+    @Test
+    void delaysRefusalUntilAPipelinedBidNeedsIt() throws Exception {
+        loop.submit(() -> isRefusing = true).get(30, SECONDS);
+        sendRequest(LONG_MILLIS);
+        loop.submit(() -> isRefusing = false).get(30, SECONDS);
+        assertThat(readMetrics()).contains("{reason=\"overload\"} 0.0");
+
+        deliverBid(sendRequest(LONG_MILLIS), LONG_MILLIS);
+
+        assertThat(client.readResponse().headers().get("X-No-Bid-Reason")).isEqualTo("overload");
+        assertThat(client.readResponse().status()).isEqualTo(200);
+    }
+
+    @Test
+    void sendsDelayedRefusalAfterItsDelay() throws Exception {
+        WorkerRequest request = sendRequest(LONG_MILLIS);
+        long delayNanos = System.nanoTime() - request.arrivalNanos + 20_000_000;
+        var refusals = new DelayedRefusals(loop, delayNanos, exchange -> exchange.sendNoBid(NoBidReason.OVERLOAD));
+        loop.execute(() -> refusals.addRefusal(request.exchange, System.nanoTime()));
+
+        assertThat(client.readResponse().status()).isEqualTo(204);
+        assertThat(System.nanoTime() - request.arrivalNanos).isGreaterThan(delayNanos - 1_000_000);
     }
 
     private WorkerRequest sendRequest(long timeoutMillis) throws Exception {

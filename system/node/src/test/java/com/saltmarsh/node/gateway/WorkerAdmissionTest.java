@@ -25,7 +25,7 @@ class WorkerAdmissionTest {
         serveRequests(serviceNanos, load, 200);
         serveRequests(serviceNanos, load, 1000);
 
-        assertThat(maxAdmittedWaitNanos).isLessThan(DEADLINE_NANOS * 3 / 10);
+        assertThat(maxAdmittedWaitNanos).isLessThan(DEADLINE_NANOS / 3);
         assertThat((double) (admittedCount * serviceNanos + refusedCount * serviceNanos / 4))
                 .isGreaterThan(0.98e9);
     }
@@ -66,7 +66,7 @@ class WorkerAdmissionTest {
             }
         }
 
-        assertThat(admission.tryAdmit(DEADLINE_NANOS / 5, 0, nowNanos)).isFalse();
+        assertThat(admission.tryAdmit(DEADLINE_NANOS / 4, 0, nowNanos)).isFalse();
         assertThat(admission.tryAdmit(DEADLINE_NANOS / 20, 0, nowNanos)).isTrue();
         assertThat(admission.getAffordableDelayNanos()).isZero();
 
