@@ -32,4 +32,4 @@ checksum, and made each stored campaign outdated.
 ## Prebid Server
 
 Its generic adapter sends no `Authorization` header. A token in the URL would need no proxy, but would be in every log of that URL, so the manual adds the header in HAProxy.
-The adapter's source also showed that it ignores `mtype`, and labels a bid by the first format of its impression. PREBID_RESULT
+The adapter's source also showed that it ignores `mtype`, and labels a bid by the first format of its impression. The configuration was read from its source, not run.

@@ -191,7 +191,7 @@ class CommandInputIT {
     @Test
     void prefersFormatOptionToJsonOption() throws IOException {
         assertThat(runCommand("campaign export --format csv --json").expectSuccess())
-                .contains("id,advertiser_id,");
+                .contains("id,name,advertiser_id,");
     }
 
     @Test

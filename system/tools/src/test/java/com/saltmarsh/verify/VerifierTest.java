@@ -378,7 +378,7 @@ class VerifierTest {
         replaceOneBid(
                 RequestOutcome.BID,
                 bid -> new Bid(bid.campaignId(), bid.creativeId(), bid.dealId(), bid.priceMicros(), 0));
-        assertViolated(Name.ANSWERS, "adm or adomain differs");
+        assertViolated(Name.ANSWERS, "adm, adomain or a notice URL differs");
     }
 
     @Test
