@@ -201,6 +201,7 @@ final class ActiveLease {
             witnessTable.checkWitnesses();
 
             wallet.sweepAccounts();
+            funder.suspender.resumeCandidates();
             supersededEntries.removeExpiredEntries();
             router.onTick(nowNanos);
             admission.onTick();

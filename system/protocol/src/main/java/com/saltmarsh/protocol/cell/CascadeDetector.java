@@ -56,7 +56,7 @@ final class CascadeDetector {
             if (runnerUp == null) {
                 continue;
             }
-            if (runnerUp.heldMicros >= runnerUp.maxPriceMicros || runnerUp.isTrimmed()) {
+            if (runnerUp.heldMicros >= runnerUp.maxPriceMicros) {
                 runnerUp.expectBurst(ticker.getRunningNanos());
             }
             if (index > NEAR_RUNNER_UP_COUNT) {

@@ -44,6 +44,9 @@ final class CellAccount {
     /** The next report returns the money above {@link #limitMicros}. */
     boolean recallDeferred;
 
+    /** The bidders offer only prices that the cell can pay. See {@link CandidateSuspender}. */
+    boolean isSuspended;
+
     boolean refillQueued;
     /** The latest {@link #limitMicros} that the cell set itself, in advance of a burst. */
     long trimmedLimitMicros = -1;
@@ -100,10 +103,11 @@ final class CellAccount {
         if (paused) {
             return 1; // The paused revision can reach the bidders seconds later.
         }
-        return refusedGrantMicros == RefusedPrice.NONE
+        long refusedMicros = isSuspended ? 1 : refusedGrantMicros;
+        return refusedMicros == RefusedPrice.NONE
                 ? RefusedPrice.NONE
                 : RefusedPrice.computeRefusedPrice(
-                        Math.max(refusedGrantMicros - 1, Math.max(heldMicros, unusedGrantMicros)), maxPriceMicros);
+                        Math.max(refusedMicros - 1, Math.max(heldMicros, unusedGrantMicros)), maxPriceMicros);
     }
 
     long getBidPriceMicros() {

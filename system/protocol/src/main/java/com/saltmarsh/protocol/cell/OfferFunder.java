@@ -15,6 +15,8 @@ final class OfferFunder {
     private static final int CANDIDATE_LIMIT_AFTER_REFUSAL = 32;
 
     private static final long REFUSAL_WINDOW_NANOS = 200_000_000;
+    final CandidateSuspender suspender;
+
     private final CellWallet wallet;
     private final CandidateSelector selector;
     private final UnusedGrants unusedGrants;
@@ -34,6 +36,7 @@ final class OfferFunder {
         this.unusedGrants = unusedGrants;
         this.reporter = reporter;
         this.ticker = ticker;
+        this.suspender = new CandidateSuspender(wallet, selector);
         this.cascadeDetector = new CascadeDetector(wallet, selector, ticker);
     }
 
@@ -52,6 +55,7 @@ final class OfferFunder {
         int localIndex = fromBidder && selector.findCurrentAccount(candidates.getFirst()) != null
                 ? 0
                 : selector.findLocalCandidate(pending);
+        suspender.reviewOffer(candidates, localIndex);
         if (needsGrant(pending, localIndex)) {
             selector.reserveFallback(pending);
         } else {
