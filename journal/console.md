@@ -37,7 +37,7 @@ From a key press to the result on the screen took 321 ms at 400,000, with 200 ms
 today's need a scan of receipts, so the page reads them once, and extends the line from the spend report.
 
 **Wrong guess:** `explain` was cheap enough to run for every page. It indexed all campaigns for each call: 271 ms at 40,000 and 4.9 s at
-400,000. The replica now keeps that index for ten idle minutes.
+400,000. The replica now keeps that index for ten idle minutes: at 400,000 the first call takes 4.6 s, and later ones 0.4 s.
 
 ## Goodput
 

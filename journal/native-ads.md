@@ -13,6 +13,9 @@ gateway has the content and writes the response.
 An unreadable native request gets no native bid instead of a 400. Earlier releases ignored `imp.native`, so a 400 would have lost the banner bids of
 requests that were served before. The one native request among the shared public samples has a placeholder sentence as its request.
 
+On a real cluster, one creative was offered the 8 distinct native objects of Prebid Server Java's tests, and the specification's example with a video asset, as a string and as an
+object. It bid on 7 of the 10. The other three required a video, or an exact image size that it lacked.
+
 **Found by a test:** the parser's tables allowed 8 levels, and a version 1.0 request as an object has 10.
 
 ## Macros
@@ -32,4 +35,4 @@ checksum, and made each stored campaign outdated.
 ## Prebid Server
 
 Its generic adapter sends no `Authorization` header. A token in the URL would need no proxy, but would be in every log of that URL, so the manual adds the header in HAProxy.
-The adapter's source also showed that it ignores `mtype`, and labels a bid by the first format of its impression. The configuration was read from its source, not run.
+The adapter's source also showed that it ignores `mtype`, and labels a bid by the first format of its impression. The HAProxy frontend was run against a real gateway. Prebid Server's configuration was read from its source, and not run.
