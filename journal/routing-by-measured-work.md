@@ -54,7 +54,39 @@ The rows with processes are single runs on an idle 32-CPU machine. The CPU times
 
 ## Results
 
-See below.
+`benchmarks/pricers`, with 300 µs for the pricer and 40,000 campaigns, on an idle 32-CPU machine. Every answer was verified. Each row is one run,
+of 12 s after 18 s of warm-up. A bidder's capacity counts 80 µs besides the pricer's time, except in the row that says otherwise.
+
+| case | requests/s | good answers | busiest bidder over the mean |
+|---|---|---|---|
+| 12 bidders, 2 gateways | 16,000 | 99.98% | 1.07 |
+| 4 bidders with a CPU each, at 70% | 7,368 | 99.89% | 1.06 |
+| 8 | 14,737 | 99.74% | 1.06 |
+| 16 | 29,474 | 99.81% | 1.10 |
+| 4, at 70% by the pricer's time alone, which is 88% utilization | 9,333 | 98.94% | 1.04 |
+| The traffic doubles and halves; 6, 8 and 6 bidders | 6,579 and twice that | 99.96% outside the 15 s after the rise, and 99.18% inside | |
+| 3 of 12 bidders paused for 20 s; 3 killed | 15,789 | 0.011 s and 0.009 s of traffic lost | |
+
+The first seconds of a cold cluster at 70% lose 10 to 50% of their requests, while each bidder's only CPU also compiles. Two clusters of 12 bidders
+that shared the machine saturated it, and answered 55 and 60% well, with the first version.
+
+**The simulator's `tunneled` network**, without a pricer, with 8 cells at 62,500 requests/s for 4 s, before and after the first version: 2,178 and 2,200
+requests were lost under Zipf demand, and 3,239 and 3,175 in a cascade, which missed 3.6% and 3.5%. So the new clock costs nothing there, and gains nothing:
+that rate was below the old limit's threshold. At 30,000 requests/s in one cell, with hops of 2.6 ms, `PricerScenarioTest` has no refusal.
+
+**P5 with 400 serving bidders** (`simulate slices --pricer-work-us 800`, a round trip of 2 ms, 3 s) **is missed**.
+
+| workload | misses without a pricer | with it | worst campaign |
+|---|---|---|---|
+| Zipf | 0 | 0.0023% | 2.5% |
+| A flash crowd | 0 | 0.0019% | 1.7% |
+| A cascade | 0 | 0.054% | 13% |
+| 100 more bidders, then 100 fewer; 26 s, before the fix for a sudden load | not run | 0.0004% | 2.7% |
+
+I expected slices that are spread over 400 local wallets to be the cause. They are not: bidders funded 79% of the bids against 82%, and the leader's messages were the same.
+An offer reaches its gateway later by its queue and its batch, which leaves too little time for an on-demand grant. A cascade on 8 cells missed 4.7%, and nothing with a deadline of
+14 ms or a round trip of 0.6 ms. Bounding a batch's work by a fifth of the slack lowered that to 2.0% (`experiments/batch-work-by-slack.patch`). It was not kept,
+because it does not meet P5 either, and its smaller batches were not measured on a network where packets are expensive.
 
 ## Costs
 
