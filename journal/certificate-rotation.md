@@ -18,7 +18,7 @@ Each authority now has a unique subject, because two are trusted at once and a c
 
 ## Result
 
-`https-rotate-certificates`, on three shared CPUs with all timing checks: 90,000 requests, none lost or late, in one run.
+`https-rotate-certificates`, on three shared CPUs with all timing checks: 90,000 requests, none lost or late. A second run, without those checks, lost none of 134,000.
 The scenario overwrites the certificate before its key, so nodes can see a mismatched pair. They keep the previous one, and
 report a failure only at its second check.
 

@@ -54,3 +54,4 @@ The scenario's 38 restarts dominate its time. On three shared CPUs, under 2,000 
 
 One run on three shared CPUs: of 340,000 requests none was lost or got `unavailable`, and every bid had its receipt. 1,963 got `timeout` and 1,590
 `overload`, with a deadline of 100 ms, so the timing check failed. The nodes skipped their warm-up, and two JVMs started at a time on CPUs that the load kept busy.
+A second run, without the timing checks, lost none of 510,000. The script took 167 and 203 s, so the scenario's load was raised from 170 to 200 s.

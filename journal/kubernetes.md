@@ -17,7 +17,7 @@ The JVM's name cache was already down to 1 s. Two faults remained.
 Replicas advertise names, because a Raft member is its address. Gateways and bidders advertise their pod's IP address, so that a
 cluster's DNS cache, often 30 s, cannot delay them.
 
-From the publication of a record, on three shared CPUs: a gateway reached a replica after 0.4 and 1.3 s, and HAProxy sent a gateway requests after 0.2 and 0.6 s.
+From the publication of a record, on three shared CPUs: a gateway reached a replica after 0.1, 0.4 and 1.3 s, and HAProxy sent a gateway requests after 0.2, 0.4 and 0.6 s.
 
 ## Formatting
 
@@ -44,7 +44,7 @@ an older version the zone would be empty, and the cluster would silently lose it
 | A `preStop` hook or a job runs `node remove` | Needs an admin token in the cluster, and cannot tell a restart from a removal |
 | **The leader removes it after 30 s, under the conditions that an operator had to check** | Chosen. It works without Kubernetes too |
 
-The test removes a gateway and three bidders at about 150 requests/s, and loses none. The one request that was lost at 60,000
+The test removes a gateway and three bidders at under 200 requests/s, and loses none. The one request that was lost at 60,000
 requests/s was not reproduced. With HTTP/1.1, a request can always cross the closing of an idle connection.
 
 ## Autoscaling and monitoring

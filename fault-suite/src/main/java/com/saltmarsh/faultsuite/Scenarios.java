@@ -76,7 +76,7 @@ final class Scenarios {
                 CertificateScenario::rotateCertificates);
         var nextBuild = new Scenarios(Setup.NEXT_BUILD);
         nextBuild.addScenario(
-                "rolling-upgrade", Requirement.NONE, RecoveryLimits.ONE_NODE, 170, RollingUpgrade::upgradeCluster);
+                "rolling-upgrade", Requirement.NONE, RecoveryLimits.ONE_NODE, 200, RollingUpgrade::upgradeCluster);
 
         var quorum = new Scenarios(Setup.QUORUM);
         quorum.addCommonScenarios();
