@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.message.StreamMessage.StreamSwitched;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +48,7 @@ final class StreamChain {
     boolean isRetryingRemoteHosts;
 
     /** One for each present or former witness that held this bidder's copy outside the gateway's zone. */
-    final Map<BidderStream, SlowWitnessDetector> slowWitnessDetectors = new HashMap<>();
+    final Map<BidderStream, SlowWitnessDetector> slowWitnessDetectors = new LinkedHashMap<>();
 
     /** The number of other bidders' open streams that this bidder is a witness of. */
     int witnessedStreamCount;
