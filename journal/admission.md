@@ -1,4 +1,4 @@
-Superseded by [routing by measured work](routing-by-measured-work.md), for the in-flight limit.
+Superseded by [admission in the workers](worker-admission.md), and by [routing by measured work](routing-by-measured-work.md) for the in-flight limit.
 
 # Admission control
 

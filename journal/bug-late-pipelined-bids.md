@@ -1,3 +1,5 @@
+Superseded in part by [workers](workers.md), which now hold a blocked bid and send the delayed refusals before it.
+
 # Pipelined bids were charged, and then waited behind refusals
 
 ## Problem
