@@ -24,6 +24,7 @@ final class ListMap {
      * Loads the key's first slot, and has no branch that depends on it, so the cache misses of consecutive calls overlap.
      * The caller must store the result, or the compiler would drop the loads.
      */
+    @SuppressWarnings("ReferenceEquality") // It uses the value without reading its object.
     long prefetch(long key) {
         long[] keys = keysByShard[getShard(key)];
         int slot = (int) key & (keys.length - 1);

@@ -89,6 +89,7 @@ final class SequenceLock {
     }
 
     /** Returns the version once no write is in progress. */
+    @SuppressWarnings("ThreadPriorityCheck") // Only the latency depends on the scheduler.
     private long waitForWrite(BooleanSupplier deadlineCheck) {
         long currentVersion = getVersion();
         for (long spinCount = 0; (currentVersion & 1) != 0; spinCount++) {
