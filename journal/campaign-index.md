@@ -1,5 +1,7 @@
 # Campaign index
 
+Its layout of campaigns and its lazy bitmaps are superseded by [auction-cost.md](auction-cost.md) and [shared-index.md](shared-index.md).
+
 ## Problem
 
 Each impression needs the highest-priced eligible campaign of 40,000 or 400,000, and at times 16 runners-up. Ties must be
