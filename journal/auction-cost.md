@@ -9,7 +9,20 @@ shared CPUs differed by more than most changes: the same parser took 1.15 or 1.8
 
 ## Results
 
-AUCTION_RESULTS
+The gateway's JVM options, with ZGC and reduced inlining, on three shared CPUs of a busy machine. The seeds are new. Each cell has
+the median µs of nine rounds before and after, and the median ratio. Absolute times vary by a factor of two with the neighbours.
+
+| case | mixed | deals | open |
+|---|---|---|---|
+| Parsing | 3.6; 2.2 (0.60) | 2.6; 1.6 (0.61) | 2.0; 1.4 (0.67) |
+| Parsing and matching, warm | 6.2; 4.0 (0.66) | 5.5; 3.8 (0.69) | 11.0; 7.1 (0.65) |
+| Between system calls | 10.0; 6.5 (0.64) | 10.9; 7.3 (0.67) | 8.8; 5.8 (0.68) |
+| Batches of 8 after 8 MB of other data | 9.9; 6.4 (0.64) | 10.7; 7.3 (0.69) | 9.0; 6.2 (0.69) |
+| Half exhausted, 16 candidates | 12.0; 6.8 (0.60) | 15.6; 9.3 (0.60) | 13.1; 8.2 (0.64) |
+
+LARGE_RESULTS
+
+With the JVM's default inlining the old code is faster, and the ratio is only 0.68 to 0.79.
 
 ## What each change gained
 
