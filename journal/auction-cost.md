@@ -20,7 +20,9 @@ the median µs of nine rounds before and after, and the median ratio. Absolute t
 | Batches of 8 after 8 MB of other data | 9.9; 6.4 (0.64) | 10.7; 7.3 (0.69) | 9.0; 6.2 (0.69) |
 | Half exhausted, 16 candidates | 12.0; 6.8 (0.60) | 15.6; 9.3 (0.60) | 13.1; 8.2 (0.64) |
 
-LARGE_RESULTS
+With 400,000 campaigns, mixed traffic took 6.8 and 4.5 µs (0.67), and its cascade 24 and 19 (0.68). The index has 650 bytes per
+campaign instead of 734. The public samples were parsed in 2.0 and 1.4 µs (0.68), and parsed and matched in 2.3 and 2.1 (0.89),
+in a short run on one CPU.
 
 With the JVM's default inlining the old code is faster, and the ratio is only 0.68 to 0.79.
 

@@ -47,7 +47,9 @@ each. Two rounds on shared CPUs, in µs with parsing:
 
 So the tail stays far below the deadline, but **a match costs two to four times as much for as long as the writer is saturated**.
 
-IMPORT_RESULTS
+On a real cluster, **the target of 99.5% good answers during an import is not shown**. With all nine nodes on three shared CPUs,
+eight of them index at once and saturate those CPUs: 47% of 10,000 requests/s were good during an import of 40,000 campaigns.
+`experiments/matching/measure` runs that case on a machine that is large enough.
 
 ## A mistake
 

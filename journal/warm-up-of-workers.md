@@ -22,7 +22,14 @@ another campaign outbid it. The warm-up then requested no grant. Its prices are 
 
 ## Results
 
-START_RESULTS
+Two restarts each, with 40,000 campaigns and all nine nodes on three CPUs of a machine whose load average was 60:
+
+| node | ready, s | CPU, s | good in the first second at 5,000 requests/s |
+|---|---|---|---|
+| Gateway | 4.6; 5.6 | 10.5; 12.7 | 97.6%; 91.7% |
+| Bidder | 2.4; 2.9 | 5.1; 6.3 | Not measured |
+
+The gateway's first second misses 99% there.
 
 ## Tried
 
