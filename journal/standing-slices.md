@@ -67,6 +67,12 @@ Seed 702525: the charge of a write-off rose after the fence. The limit on lost g
 since their term ended, but a budget decrease did not lower it. It needs a lease whose first report names an ended term, so that
 the leader holds nothing back for it. The rule does not involve pools. Format 4 lowers the limit.
 
+## Checks
+
+Of 22,000 fresh fault seeds on the final code, one failed. In seed 803777, the witnesses of an embedded bidder date an offer that was 5 ms
+old by up to 96 ms earlier, which the checker takes for an offer that was not in flight. It is open. Each of the eight mutations of pools and standing slices
+that seeds can reach fails within 1,600 seeds.
+
 ## Costs
 
 - Small budgets still have a row each once they are spent from: 8 bytes per cell. The benchmark had 117,000 rows.

@@ -14,16 +14,23 @@ refill for every tenth bid and all grants. Synthetic cells ask the leader for gr
 
 ## Results
 
-One run each on a 32-core virtual machine. In the run with 128 cells, its CPUs waited for the host's for 24% of the time that they wanted to run.
+One run each on an idle 32-core virtual machine. `--refill-share 0.02` is the share that the simulator shows under Zipf demand, and the
+default of 0.1 is above its share with floors.
 
-| | measured | target |
-|---|---|---|
-| Opening 256 leases | 5.4 s | Missed |
-| 1,000,000 bids/s | Leader's loop 80%, followers' 34 to 44%. Reports p50 48 ms, p99 600 ms. Grants p99 48 ms. 2.4 GB | Missed |
-| 2,000,000 bids/s | Overloaded: reports took 1.7 s, so slices ran out, and the cells sent 43,000 grant batches/s. 3.1 GB | Missed |
-| The leader's kill, 5 s after that overload | No cell was fenced. Reports were current after 8.1 s, and the overload had not ended | Missed |
+| refill share | bids/s | leader's loop | report p50; p99, ms | grant p50; p99, ms | largest resident size, GB |
+|---|---|---|---|---|---|
+| 0.1 | 1,000,000 | 76% | 14; 127 | 1.7; 29 | 2.24 |
+| 0.02 | 1,000,000 | 61% | 8; 67 | 0.8; 29 | 2.07 |
+| 0.02 | 2,000,000 | 86% | 18; 103 | 2.9; 25 | 2.10 |
 
-The benchmark's final comparison of spend failed in that run, because the reports were still stale and so had no amounts.
+- **2,000,000 bids/s holds only with the lower share.** With 0.1, an earlier run collapsed: reports took 1.7 s, so slices ran out, and
+  the cells sent 43,000 grant batches/s, in 3.1 GB. Its CPUs also waited for the host's for 24% of the time. The overload outlasted a return
+  to 1,000,000 bids/s, reports were current 8.1 s after a kill, and the final comparison of spend failed on stale reports.
+- **The grant and memory targets are missed.** Grants wait behind reports on the leader's loop. The percentiles are those of the answered grants, whose
+  share these runs did not record.
+- **The leader's kill** fenced no cell, and reports were current after 1.3 s with both shares. In the 6 s after it, 13% and 74% of the grants were answered.
+- **Opening 256 leases** took 5.4 s, and 128 took 3.2 to 4.4 s.
+- The ledger's spend equalled the funded bids in both runs of the table.
 
 ## Where the time goes
 
