@@ -190,10 +190,5 @@ final class BidMetrics {
                             0))
                     .build();
         }
-
-        @Override
-        public String getPrometheusName() {
-            return LATENCY_NAME;
-        }
     }
 }

@@ -78,8 +78,8 @@ final class Worker implements BidHandler {
             submitRequest(body, exchange, tmaxScanner.findShortTmaxMillis(body), null);
         } else if (!ranking.impressions().isEmpty() || cell.isSampleDue(exchange.getArrivalNanos())) {
             submitRequest(body, exchange, ranking.tmaxMillis(), ranking);
-        } else if (ranking.error() instanceof String error) {
-            responder.sendRejection(exchange, error);
+        } else if (ranking.error() != null) {
+            responder.sendRejection(exchange, ranking.error());
         } else {
             responder.sendNoBid(exchange, ranking.noBidReason());
         }

@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -102,8 +103,9 @@ final class CellSessions {
                     && !ticker.hasElapsed(live.withdrawalRequestNanos, WITHDRAWAL_WINDOW)) {
                 balance--;
             } else if (live.phase == CellPhase.SERVING
-                    && findGrantableLease(live) instanceof CellLease lease
-                    && !lease.getStreams().isEmpty()) {
+                    && !Objects.requireNonNull(findGrantableLease(live))
+                            .getStreams()
+                            .isEmpty()) {
                 balance++;
             }
         }
