@@ -40,6 +40,8 @@ the auction if there is time. The last bid thus precedes the wallet's notice, wh
 
 ## A slow leader
 
+Superseded by [leader-transfers.md](leader-transfers.md).
+
 On shared machines one replica is often several milliseconds further from the gateways than another, and a grant has only
 about 4 ms. Each gateway times a probe to every replica four times a second, which adds 128 messages/s at the leader of
 32 cells. A follower asks for the leadership when, for 0.5 s, most gateways reach it in under half the leader's time and at

@@ -69,6 +69,10 @@ public final class SimulatedCluster {
         listNodes(Role.WALLET).forEach(node -> ((WalletProcess) node.getProcess()).dialReplicas());
     }
 
+    public boolean hasDelegation() {
+return minDelegatedCellCount > 0;
+}
+
     public Scheduler getScheduler() {
         return scheduler;
     }

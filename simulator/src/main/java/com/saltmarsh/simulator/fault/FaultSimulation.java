@@ -1,5 +1,6 @@
 package com.saltmarsh.simulator.fault;
 
+import com.saltmarsh.protocol.message.DelegateMessage.DelegatedReply;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.AdminCommand.ConfirmLog;
@@ -128,9 +129,9 @@ public final class FaultSimulation {
     public Map<String, Long> runSeed() {
         Map<String, Long> counts = new TreeMap<>();
         cluster.addObserver(new ClusterObserver() {
-            @Override
-            public void onBid(GatewayProcess gateway, Caller.Bid bid) {
-                LedgerStream stream = cluster.getLedger()
+@Override
+public void onBid(GatewayProcess gateway, Caller.Bid bid) {
+LedgerStream stream = cluster.getLedger()
                         .getLeaseTable()
                         .findOpenStream(bid.receipt().streamId());
                 if (stream != null && stream.getBidder().isEmbedded()) {
@@ -144,6 +145,9 @@ public final class FaultSimulation {
 
             @Override
             public void onMessageReceived(SimulatedProcess receiver, Message message) {
+if (message instanceof DelegatedReply delegated) {
+counts.merge("grants from followers", (long) delegated.reply().grants().size(), Long::sum);
+}
                 if (message instanceof CellReport report) {
                     counts.merge("cell reports " + report.phase(), 1L, Long::sum);
                 }

@@ -70,6 +70,17 @@ final class RandomWorkload {
         }
     }
 
+    /** Sends so many requests to one gateway that it spends its slices of small budgets, and needs grants. */
+    void sendCellBurst(SimulatedNode gateway, Duration window) {
+        for (int remaining = random.nextInt(60); remaining > 0; remaining--) {
+            scheduler.scheduleAfter(random.nextLong(window.toNanos()), () -> {
+                if (!stopped) {
+                    sendRequest(gateway);
+                }
+            });
+        }
+    }
+
     /** Pauses, ends, resumes, reprices or adds a campaign, or moves a budget to somewhere near its spend. */
     void editCampaign() {
         int index = random.nextInt(campaigns.size());

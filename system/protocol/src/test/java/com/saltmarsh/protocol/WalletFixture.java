@@ -1,5 +1,7 @@
 package com.saltmarsh.protocol;
 
+import com.saltmarsh.protocol.message.DelegateMessage.GrantSettlement;
+import com.saltmarsh.protocol.message.DelegateMessage.DelegateAssignment;
 import com.saltmarsh.protocol.EventListener.Event;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
@@ -55,7 +57,7 @@ final class WalletFixture {
     private final ArrayDeque<Command> uncommitted = new ArrayDeque<>();
     final WalletReplica replica = new WalletReplica(
             Timeouts.DEFAULT, clock, (_, command) -> uncommitted.add(command), (event, _) -> events.add(event));
-    private long term = 1;
+    long term = 1;
     private long lastIncarnation;
 
     WalletFixture(long budgetMicros) {
@@ -101,6 +103,12 @@ final class WalletFixture {
 
         void sendHello() {
             replica.onMessage(connection, new CellHello(term, lease.getTerms(), lease.getId()));
+        }
+
+        /** Sends a report from which the cell accepts only the grants of {@code assignment}. */
+        void adoptAssignment(DelegateAssignment assignment) {
+            replica.onMessage(connection, new GrantSettlement(reportSequence + 1, 0, new Amounts(), term, assignment.number()));
+            replica.onMessage(connection, createReport(1, term, List.of(), List.of()));
         }
 
         void sendEmptyReport() {

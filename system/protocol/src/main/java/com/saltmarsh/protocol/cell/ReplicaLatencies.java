@@ -11,7 +11,7 @@ import java.util.Map;
 
 /**
  * Measures a gateway's round trip to every wallet replica, and tells each whether grants would be in time only if it led.
- * A transfer makes about 0.1 s of grants late, so it pays only against a lasting delay. See journal/leader-transfers.md.
+ * A transfer makes grants late until each cell has switched terms, so it pays only against a lasting delay. See journal/leader-transfers.md.
  */
 final class ReplicaLatencies {
     /** A round in which a replica beats a slow leader adds one to its score, and any other subtracts the penalty. */

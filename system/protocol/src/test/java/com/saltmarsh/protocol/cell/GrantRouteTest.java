@@ -66,6 +66,14 @@ class GrantRouteTest {
     }
 
     @Test
+    void acceptsNoGrantOnceItHasConfirmedTheEndOfTheAssignment() {
+        route.onAssignment(new DelegateAssignment(1, 2, 0));
+        route.startReport(2);
+
+        assertThat(acceptGrants(1)).isEmpty();
+    }
+
+    @Test
     void acceptsNoGrantAfterAnElection() {
         link.tryFollow(new RecordingConnection(), new LeaderAnnouncement(2, 0, 0));
 
