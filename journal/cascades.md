@@ -57,6 +57,8 @@ than such a campaign lasts. With 8 cells whose traffic falls as `1 / k^0.7`, 45%
 | Every cell keeps 60%, or 20% | 32 even cells: 20,750 and 116,602 instead of 6,098, because more grants are late |
 | **The leader skips a campaign whose allowance the cell has used, if a commit would be late.** A busy cell's late grants had kept over 5% of small budgets | 32 cells with `1 / k^0.4`: 4,737 misses instead of 24,340 |
 
+With one cell, skipping raised the campaigns at 1% from about 10 to 34, so it needs three cells.
+
 With 8 cells each holds 9% of a budget, so one stalled cell breaks P5: a single stall of 100 ms caused over half of the misses of 5 s.
 
 ## Failed
@@ -65,5 +67,8 @@ With 8 cells each holds 9% of a budget, so one stalled cell breaks P5: a single 
 |---|---|
 | The wallet keeps 10%, with a smaller grant reserve | 5.5 times the misses: its part is what keeps the cells on the same campaign |
 | A batch that is answered within 6 ms refunds its token, even if its first offer is late | 64 cells: 76,000 misses instead of 52,000 to 64,000. Without tokens, 94,000 |
+
+**On two unused seeds the target of twice the bound was missed:** 1.4% and 9.3%, and 5.4% with standalone bidders. Most of the 9.3% fell into
+two stalls of one gateway, of 100 and 69 ms. By reasoning, its slice and its grants in flight were then over 5% of one campaign, which the bound's model lacks.
 
 **Cascades on 64 cells remain far from the bound:** 21 to 25% with [followers](follower-grants.md), and 57% without. Each cell needs a batch every few milliseconds.
