@@ -70,8 +70,8 @@ public final class SimulatedCluster {
     }
 
     public boolean hasDelegation() {
-return minDelegatedCellCount > 0;
-}
+        return minDelegatedCellCount > 0;
+    }
 
     public Scheduler getScheduler() {
         return scheduler;

@@ -1,6 +1,5 @@
 package com.saltmarsh.simulator.fault;
 
-import com.saltmarsh.protocol.message.DelegateMessage.DelegatedReply;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.ledger.AdminCommand.ConfirmLog;
@@ -12,6 +11,7 @@ import com.saltmarsh.protocol.ledger.CommandResult;
 import com.saltmarsh.protocol.ledger.LeaderCommand.FenceLease;
 import com.saltmarsh.protocol.ledger.LedgerStream;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.DelegateMessage.DelegatedReply;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
@@ -129,9 +129,9 @@ public final class FaultSimulation {
     public Map<String, Long> runSeed() {
         Map<String, Long> counts = new TreeMap<>();
         cluster.addObserver(new ClusterObserver() {
-@Override
-public void onBid(GatewayProcess gateway, Caller.Bid bid) {
-LedgerStream stream = cluster.getLedger()
+            @Override
+            public void onBid(GatewayProcess gateway, Caller.Bid bid) {
+                LedgerStream stream = cluster.getLedger()
                         .getLeaseTable()
                         .findOpenStream(bid.receipt().streamId());
                 if (stream != null && stream.getBidder().isEmbedded()) {
@@ -145,9 +145,12 @@ LedgerStream stream = cluster.getLedger()
 
             @Override
             public void onMessageReceived(SimulatedProcess receiver, Message message) {
-if (message instanceof DelegatedReply delegated) {
-counts.merge("grants from followers", (long) delegated.reply().grants().size(), Long::sum);
-}
+                if (message instanceof DelegatedReply delegated) {
+                    counts.merge(
+                            "grants from followers",
+                            (long) delegated.reply().grants().size(),
+                            Long::sum);
+                }
                 if (message instanceof CellReport report) {
                     counts.merge("cell reports " + report.phase(), 1L, Long::sum);
                 }

@@ -1,6 +1,5 @@
 package com.saltmarsh.simulator.fault;
 
-import com.saltmarsh.protocol.message.DelegateMessage.DelegatedReply;
 import com.saltmarsh.protocol.ledger.AdminCommand.WriteOffLease;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Command;
@@ -18,6 +17,7 @@ import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.CellMessage.GrantReply;
 import com.saltmarsh.protocol.message.CellMessage.LeaseOpened;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
+import com.saltmarsh.protocol.message.DelegateMessage.DelegatedReply;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
 import com.saltmarsh.protocol.message.StreamMessage.StreamSwitch;
@@ -100,17 +100,17 @@ final class MixedFaults implements ClusterObserver {
         cluster.addObserver(this);
         TRIGGERS.stream().filter(_ -> random.nextInt(8) == 0).forEach(armedTriggers::add);
         losesSettlements = cluster.hasDelegation() && random.nextBoolean();
-runRounds(injection);
-losesSettlements = false;
-armedTriggers.clear();
+        runRounds(injection);
+        losesSettlements = false;
+        armedTriggers.clear();
     }
 
     /** Delays a trigger message, and changes the cluster's state before it arrives. */
     @Override
     public void onMessageSent(SimulatedProcess sender, Message message) {
         if (message instanceof DelegatedReply reply && losesSettlements && random.nextInt(3) == 0) {
-loseSettlement(sender.getNode(), reply.reply().leaseId());
-} else if (message instanceof GrantBatch && sender.getNode().getRole() == Role.BIDDER) {
+            loseSettlement(sender.getNode(), reply.reply().leaseId());
+        } else if (message instanceof GrantBatch && sender.getNode().getRole() == Role.BIDDER) {
             if (armedTriggers.remove(GrantBatch.class)) {
                 loseGrantBeforeItsOffer(sender.getNode());
             }
@@ -124,19 +124,21 @@ loseSettlement(sender.getNode(), reply.reply().leaseId());
     private void loseSettlement(SimulatedNode follower, long leaseId) {
         CellLease lease = cluster.getLedger().getLeaseTable().findLease(leaseId);
         if (lease == null) {
-return;
-}
-losesSettlements = random.nextBoolean();
-SimulatedNode gateway = cluster.getNode(lease.getTerms().gateway().name());
+            return;
+        }
+        losesSettlements = random.nextBoolean();
+        SimulatedNode gateway = cluster.getNode(lease.getTerms().gateway().name());
         SimulatedNode leader = cluster.getConsensus().getLeaderNode();
         switch (random.nextInt(4)) {
-case 0 -> injector.scheduleFault(Fault.KILL, gateway, BURST_WINDOW, pickDuration());
-case 1 -> scheduler.scheduleAfter(random.nextLong(BURST_WINDOW.toNanos()), cluster.getConsensus()::electLeader);
-default -> {}
-}
-injector.separateNodes(List.of(leader), random.nextBoolean() ? List.of(gateway) : List.of(gateway, follower), pickDuration());
-workload.sendCellBurst(gateway, Duration.ofSeconds(1));
-workload.sendCellBurst(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)), Duration.ofSeconds(2));
+            case 0 -> injector.scheduleFault(Fault.KILL, gateway, BURST_WINDOW, pickDuration());
+            case 1 ->
+                scheduler.scheduleAfter(random.nextLong(BURST_WINDOW.toNanos()), cluster.getConsensus()::electLeader);
+            default -> {}
+        }
+        injector.separateNodes(
+                List.of(leader), random.nextBoolean() ? List.of(gateway) : List.of(gateway, follower), pickDuration());
+        workload.sendCellBurst(gateway, Duration.ofSeconds(1));
+        workload.sendCellBurst(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)), Duration.ofSeconds(2));
     }
 
     /** The gateway gets a bidder's grant, then a leader that lacks it, and only then the offer. */
@@ -170,9 +172,9 @@ workload.sendCellBurst(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)), D
 
     private void runRounds(Runnable injection) {
         for (int roundCount = random.nextInt(2, 12); roundCount > 0; roundCount--) {
-if (losesSettlements) {
-workload.sendCellBurst(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)), BURST_WINDOW);
-}
+            if (losesSettlements) {
+                workload.sendCellBurst(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)), BURST_WINDOW);
+            }
             for (int faultCount = random.nextInt(1, 4); faultCount > 0; faultCount--) {
                 workload.sendBurst(BURST_WINDOW);
                 scheduler.runFor(Duration.ofNanos(random.nextLong(BURST_WINDOW.toNanos())));

@@ -31,7 +31,7 @@ class DelegationTest {
         wallet.replica.setMinDelegatedCellCount(1);
         wallet.startTerm();
         member.sendSwitchReport(List.of());
-other.sendSwitchReport(List.of());
+        other.sendSwitchReport(List.of());
         wallet.replica.onMessage(follower, new DelegateHello(wallet.term));
         runTicks(4);
         adoptLatestAssignment();
@@ -65,7 +65,8 @@ other.sendSwitchReport(List.of());
     }
 
     private void adoptLatestAssignment() {
-        member.adoptAssignment(member.connection.takeMessages(DelegateAssignment.class).getLast());
+        member.adoptAssignment(
+                member.connection.takeMessages(DelegateAssignment.class).getLast());
         wallet.commitAll();
     }
 
@@ -78,8 +79,8 @@ other.sendSwitchReport(List.of());
     private void runTicks(int tickCount) {
         for (int tick = 0; tick < tickCount; tick++) {
             other.adoptAssignment(new DelegateAssignment(other.lease.getId(), 0, 0));
-wallet.commitAll();
-wallet.runFor(Duration.ofNanos(Timeouts.TICK_NANOS));
+            wallet.commitAll();
+            wallet.runFor(Duration.ofNanos(Timeouts.TICK_NANOS));
             wallet.commitAll();
         }
     }

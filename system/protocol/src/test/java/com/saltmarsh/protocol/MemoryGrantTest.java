@@ -53,7 +53,7 @@ class MemoryGrantTest {
 
     @Test
     void refusesAGrantAboveTheAllowanceIfItsCommitWouldBeLate() {
-wallet.openLease("third", GrantMode.MEMORY);
+        wallet.openLease("third", GrantMode.MEMORY);
         switchBothCells();
         first.sendSwitchReport(List.of());
         wallet.clock.advanceTime(Duration.ofMillis(5));

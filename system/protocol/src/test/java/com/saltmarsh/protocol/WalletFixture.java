@@ -1,7 +1,5 @@
 package com.saltmarsh.protocol;
 
-import com.saltmarsh.protocol.message.DelegateMessage.GrantSettlement;
-import com.saltmarsh.protocol.message.DelegateMessage.DelegateAssignment;
 import com.saltmarsh.protocol.EventListener.Event;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.AdminCommand.PutCampaigns;
@@ -25,6 +23,8 @@ import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.CellMessage.GrantReply;
 import com.saltmarsh.protocol.message.CellMessage.GrantRequest;
 import com.saltmarsh.protocol.message.CellMessage.StreamRange;
+import com.saltmarsh.protocol.message.DelegateMessage.DelegateAssignment;
+import com.saltmarsh.protocol.message.DelegateMessage.GrantSettlement;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Grant;
@@ -107,7 +107,8 @@ final class WalletFixture {
 
         /** Sends a report from which the cell accepts only the grants of {@code assignment}. */
         void adoptAssignment(DelegateAssignment assignment) {
-            replica.onMessage(connection, new GrantSettlement(reportSequence + 1, 0, new Amounts(), term, assignment.number()));
+            replica.onMessage(
+                    connection, new GrantSettlement(reportSequence + 1, 0, new Amounts(), term, assignment.number()));
             replica.onMessage(connection, createReport(1, term, List.of(), List.of()));
         }
 
