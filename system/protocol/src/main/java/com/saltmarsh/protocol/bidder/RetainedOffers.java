@@ -61,6 +61,7 @@ final class RetainedOffers {
     private long firstSequence;
     private long decidedSequence;
     private long logPosition;
+    private long auctionMillis;
 
     /** The first sequence of each stream that has started, until it has a successor and all of its offers are released. */
     private final NavigableMap<Long, Long> startSequences = new TreeMap<>();
@@ -112,6 +113,7 @@ final class RetainedOffers {
         offers.addRecord(new RetainedOffer(offer, requestId));
         outcomes.add(UNDECIDED);
         timesMillis.add(timeMillis);
+        auctionMillis = timeMillis;
     }
 
     boolean hasOffersAfter(Cursor cursor) {
@@ -150,7 +152,8 @@ final class RetainedOffers {
                 encodedOutcomes,
                 cursor.decidedSequence,
                 cursor.releasedSequence,
-                logPosition);
+                logPosition,
+                auctionMillis);
     }
 
     /** Returns a message that only empties the witness's copy, or null if that is empty or not all released. A witness that dials again can reach a later connection or incarnation, whose releases say nothing about its stream. */

@@ -64,7 +64,7 @@ final class WitnessedOffers {
         logPosition = Math.max(logPosition, batch.logPosition());
         batches.addRecord(batch);
         endSequences.add(nextSequence);
-        timesMillis.add(timeMillis);
+        timesMillis.add(Math.max(timeMillis, batch.auctionMillis()));
         removeReleasedBatches();
     }
 

@@ -43,6 +43,7 @@ public sealed interface WitnessMessage extends Message {
      *
      * @param offers each {@link com.saltmarsh.protocol.model.RetainedOffer} up to {@code nextSequence}
      * @param outcomes each {@link com.saltmarsh.protocol.model.Outcome} up to {@code decidedSequence}
+     * @param auctionMillis the ledger time of the bidder's latest offer; an idle witness's own is up to a heartbeat old
      */
     record OfferCopy(
             ByteRange offers,
@@ -50,7 +51,8 @@ public sealed interface WitnessMessage extends Message {
             ByteRange outcomes,
             long decidedSequence,
             long releasedSequence,
-            long logPosition)
+            long logPosition,
+            long auctionMillis)
             implements WitnessMessage, Writable {
         /** Creates a message without offers and outcomes. */
         public static OfferCopy createRelease(long releasedSequence, long logPosition) {
@@ -60,7 +62,8 @@ public sealed interface WitnessMessage extends Message {
                     ByteRange.EMPTY,
                     releasedSequence,
                     releasedSequence,
-                    logPosition);
+                    logPosition,
+                    0);
         }
 
         @Override
@@ -71,6 +74,7 @@ public sealed interface WitnessMessage extends Message {
             output.writeLong(decidedSequence);
             output.writeLong(releasedSequence);
             output.writeLong(logPosition);
+            output.writeLong(auctionMillis);
         }
 
         public static OfferCopy read(WireReader input) {
@@ -78,6 +82,7 @@ public sealed interface WitnessMessage extends Message {
                     ByteRange.read(input),
                     input.readLong(),
                     ByteRange.read(input),
+                    input.readLong(),
                     input.readLong(),
                     input.readLong(),
                     input.readLong());
