@@ -67,7 +67,11 @@ of 12 s after 18 s of warm-up. A bidder's capacity counts 80 µs besides the pri
 | The traffic doubles and halves; 6, 8 and 6 bidders | 6,579 and twice that | 99.96% outside the 15 s after the rise, and 99.18% inside | |
 | 3 of 12 bidders paused for 20 s; 3 killed | 15,789 | 0.011 s and 0.009 s of traffic lost | |
 
-The first seconds of a cold cluster at 70% lose 10 to 50% of their requests, while each bidder's only CPU also compiles. Two clusters of 12 bidders
+**A second run, of a commit 20 minutes later, missed the first five rows' targets** of 99.5 and 99%: it had 98.92, 98.80, 98.17, 96.74 and 98.65%, with the same balance
+and utilization. In the first four, the machine's CPUs waited 26 to 36 s for their host, against 1 to 14 s in the first run. That is the likely cause, but the commits were
+not alternated, so a regression is not excluded. Scaling had 99.94% and 99.09%, and the losses cost 0.007 and 0.011 s. No third run was made.
+
+The first seconds of a cold cluster at 70% lose 10 to 60% of their requests, while each bidder's only CPU also compiles. Two clusters of 12 bidders
 that shared the machine saturated it, and answered 55 and 60% well, with the first version.
 
 **The simulator's `tunneled` network**, without a pricer, with 8 cells at 62,500 requests/s for 4 s, before and after the first version: 2,178 and 2,200
