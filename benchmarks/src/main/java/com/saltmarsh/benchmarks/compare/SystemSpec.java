@@ -15,7 +15,7 @@ final class SystemSpec {
     String label;
     List<Client> clients = List.of(Client.LIFO);
     List<Double> rateFactors = List.of(0.7, 0.85, 1.0, 1.1);
-    boolean isPinned = true;
+    boolean isPinned;
     boolean usesHttps;
     boolean hasProxy = true;
 
@@ -36,6 +36,7 @@ final class SystemSpec {
         String[] fields = text.split(",", -1);
         kind = parseEnum(SystemKind.class, fields[0]);
         label = Window.formatName(kind);
+        isPinned = kind != SystemKind.SALTMARSH;
         for (String field : Arrays.asList(fields).subList(1, fields.length)) {
             String[] parts = field.split("=", 2);
             setKey(parts[0], parts.length > 1 ? parts[1] : "");
@@ -56,6 +57,7 @@ final class SystemSpec {
             case "loops" -> loopCount = Integer.parseInt(value);
             case "bidders" -> bidderCount = Integer.parseInt(value);
             case "option" -> clusterOptions.add(value);
+            case "pinned" -> isPinned = true;
             case "unpinned" -> isPinned = false;
             case "https" -> usesHttps = true;
             case "direct" -> hasProxy = false;
