@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.ledger.ClosedStream.Closer;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.model.InvariantViolation;
+import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.simulator.fault.FaultSimulation;
 import java.util.ArrayList;
@@ -28,7 +29,9 @@ class FaultSimulationTest {
         assertThat(Closer.values()).allMatch(closer -> exercised.contains("streams closed by " + closer));
         assertThat(CellPhase.values()).allMatch(phase -> exercised.contains("cell reports " + phase));
         assertThat(Kind.values()).allMatch(kind -> exercised.contains("recovered receipts " + kind));
-        assertThat(exercised).contains("entries with late receipts");
+        assertThat(exercised).contains("entries with late receipts", "grants from followers");
+        assertThat(Durability.values())
+                .allMatch(durability -> exercised.contains("embedded bids with durability " + durability));
     }
 
     @Test

@@ -12,6 +12,9 @@ import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
 import com.saltmarsh.protocol.message.StreamMessage.StreamSwitched;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
+import com.saltmarsh.protocol.message.WitnessMessage.CopyRequest;
+import com.saltmarsh.protocol.message.WitnessMessage.OfferCopy;
+import com.saltmarsh.protocol.message.WitnessMessage.StopCopy;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
@@ -23,6 +26,7 @@ import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.LogFile;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
+import com.saltmarsh.simulator.cluster.SimulatedConnection;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
 import com.saltmarsh.simulator.cluster.SimulatedProcess;
 import java.util.ArrayList;
@@ -34,6 +38,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Checks the hosts and zones that have a bid, when it is sent and when its bidder drops the offer. It must be added before any commit. */
 public final class FloorChecker implements ClusterObserver {
@@ -51,6 +56,7 @@ public final class FloorChecker implements ClusterObserver {
     private final Map<Long, Chain> chainsByStreamId = new HashMap<>();
     private final Map<SimulatedProcess, Chain> chainsByBidder = new HashMap<>();
     private final Map<Long, Map<NodeInfo, Long>> witnessSequencesByStreamId = new HashMap<>();
+    private final Map<SimulatedConnection, Long> copiedStreamIds = new HashMap<>();
     private final Map<Long, ReplyIndexes> replyIndexesByLeaseId = new HashMap<>();
     private final Set<OfferId> recoveredOffers = new HashSet<>();
     private int recoveredReceiptCount;
@@ -126,16 +132,36 @@ public final class FloorChecker implements ClusterObserver {
                     checkDroppedOffer(bids.remove());
                 }
             }
-            case StreamRelease(long streamId)
-            when chainsByStreamId.containsKey(streamId) -> {
-                Chain chain = Objects.requireNonNull(chainsByStreamId.get(streamId));
-                List<SentBid> bids = chain.retainedBids().stream()
-                        .filter(bid -> bid.receipt().streamId() == streamId)
-                        .toList();
-                bids.forEach(this::checkDroppedOffer);
-                chain.retainedBids().removeIf(bid -> bid.receipt().streamId() == streamId);
-            }
+            case StreamRelease(long streamId) -> dropOffers(streamId, Long.MAX_VALUE);
+            case StopCopy(long streamId)
+            when isEmbedded(streamId) && cluster.getLedger().getLeaseTable().findOpenStream(streamId) == null ->
+                dropOffers(streamId, Long.MAX_VALUE);
             default -> {}
+        }
+    }
+
+    /** Outside its gateway, only the witnesses have an embedded bidder's offers, so their release is the drop. */
+    @Override
+    public void onConnectionWrite(SimulatedConnection connection, Message message) {
+        if (message instanceof CopyRequest request && isEmbedded(request.streamId())) {
+            copiedStreamIds.put(connection.getRemoteEnd(), request.streamId());
+        } else if (message instanceof OfferCopy copy && copiedStreamIds.get(connection) instanceof Long streamId) {
+            dropOffers(streamId, copy.releasedSequence());
+        }
+    }
+
+    private boolean isEmbedded(long streamId) {
+        Chain chain = chainsByStreamId.get(streamId);
+        return chain != null && chain.bidder().isEmbedded();
+    }
+
+    private void dropOffers(long streamId, long releasedSequence) {
+        Chain chain = chainsByStreamId.get(streamId);
+        if (chain != null) {
+            Predicate<SentBid> isDropped =
+                    bid -> bid.receipt().streamId() == streamId && bid.receipt().sequence() < releasedSequence;
+            chain.retainedBids().stream().filter(isDropped).forEach(this::checkDroppedOffer);
+            chain.retainedBids().removeIf(isDropped);
         }
     }
 

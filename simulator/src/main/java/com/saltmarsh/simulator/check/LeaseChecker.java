@@ -58,6 +58,18 @@ public final class LeaseChecker implements ClusterObserver {
         }
     }
 
+    /** A worker checks only the expiry of its permission before the write. */
+    @Override
+    public void onDeliveryStart(GatewayProcess gateway, long expiryNanos) {
+        Renewal renewal =
+                confirmedByLeaseId.get(gateway.getProtocol().getStatus().leaseId());
+        if (renewal == null || expiryNanos - renewal.requestNanos() > leaseTtlNanos) {
+            throw new CheckFailure(
+                    "P2: %s permitted a write until expiryNanos=%d, after the lease of %s",
+                    gateway.getNode(), expiryNanos, renewal);
+        }
+    }
+
     /** No simulated fault loses a commit, reuses a name, corrupts a report, or drops synced writes that only a bidder knows of. */
     @Override
     public void onEvent(SimulatedProcess process, Event event, String detail) {

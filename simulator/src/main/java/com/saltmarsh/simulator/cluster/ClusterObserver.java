@@ -11,6 +11,9 @@ public interface ClusterObserver {
     /** A gateway decided to send a bid. The response may still be delayed by a pause, or lost in a crash. */
     default void onBid(GatewayProcess gateway, Caller.Bid bid) {}
 
+    /** A gateway permitted a worker to write bids until {@code expiryNanos} of the gateway's clock. */
+    default void onDeliveryStart(GatewayProcess gateway, long expiryNanos) {}
+
     /** A worker wrote a bid that {@link #onBid} has announced. */
     default void onBidWritten(Caller.Bid bid) {}
 
@@ -21,6 +24,9 @@ public interface ClusterObserver {
     default void onCommit(Command command, CommandResult result) {}
 
     default void onMessageSent(SimulatedProcess sender, Message message) {}
+
+    /** Like {@link #onMessageSent}, for a message whose meaning depends on the sender's end of its connection. */
+    default void onConnectionWrite(SimulatedConnection connection, Message message) {}
 
     /** Called just before {@code receiver} handles the message. */
     default void onMessageReceived(SimulatedProcess receiver, Message message) {}

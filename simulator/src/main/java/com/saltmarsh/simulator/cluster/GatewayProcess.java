@@ -139,6 +139,7 @@ public final class GatewayProcess extends SimulatedProcess {
         /** The worker's check of the permission is decided now, so that observers see the cell's state at the handover. */
         @Override
         public void deliverBids(Delivery delivery) {
+            cluster.observers.forEach(observer -> observer.onDeliveryStart(GatewayProcess.this, delivery.expiryNanos));
             Latencies.Distribution delay = cluster.deliveryDelay;
             if (delay == null) {
                 Caller.super.deliverBids(delivery);

@@ -58,6 +58,10 @@ public final class SimulatedConnection implements Connection {
         return connection;
     }
 
+    public SimulatedConnection getRemoteEnd() {
+        return peer;
+    }
+
     public SimulatedNode getRemoteNode() {
         return peer.localNode;
     }
@@ -67,6 +71,7 @@ public final class SimulatedConnection implements Connection {
         SimulatedProcess sender = owner;
         if (sender != null) {
             cluster.observers.forEach(observer -> observer.onMessageSent(sender, message));
+            cluster.observers.forEach(observer -> observer.onConnectionWrite(this, message));
             Message copy = cluster.transcodeValue(MessageCodec.INSTANCE, message);
             sender.queueOutput(this, () -> {
                 if (owner != null) {

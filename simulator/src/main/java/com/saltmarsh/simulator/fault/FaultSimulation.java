@@ -96,7 +96,8 @@ public final class FaultSimulation {
                 scheduler.pickElement(WITNESS_POLICIES),
                 /* embedsBidder= */ Math.floorMod(seed, 3) != 0);
         cluster = new SimulatedCluster(scheduler, config, List.of(formatZone(0), formatZone(1), formatZone(2)));
-        if (Math.floorMod(seed, 4) != 0) {
+        // The moduli of the zones, the pricer, the embedded bidder and this are coprime, so every combination occurs.
+        if (Math.floorMod(seed, 7) > 1) {
             cluster.enableDelegation(/* minCellCount= */ 1);
         }
         // One worker in fifty is descheduled, or has a response that waits behind a pipelined request.

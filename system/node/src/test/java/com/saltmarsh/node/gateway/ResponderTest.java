@@ -28,8 +28,10 @@ import io.netty.channel.EventLoop;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,13 +40,7 @@ import org.junit.jupiter.api.Test;
 /** A worker's responses over a real connection, with this test in place of the cell's thread. */
 class ResponderTest {
     private static final long LONG_MILLIS = 600_000;
-    private static final Bid BID = new Bid(
-            new Receipt(1, 0, 0, 7, 0, "request", "1"),
-            new CatalogEntry(0, 1, CampaignDefinition.of(CampaignJson.parse("""
-                    {"id": "c", "advertiser_id": "a", "budget_micros": 7, "bid_price_micros": 7,
-                     "creatives": [{"id": "b", "width": 1, "height": 1, "markup": "x"}]}"""))),
-            new Candidate(0, 1, 0, 7, ""),
-            FundingSource.BIDDER);
+    private static final Bid BID = createBid(createDefinition("x"));
 
     private final EventLoop loop = EventLoops.createLoop("worker");
     private final PrometheusRegistry registry = new PrometheusRegistry();
@@ -58,7 +54,8 @@ class ResponderTest {
             new BidRenderer(new TemplateCache(), (_, _) -> {}),
             metrics.createRecorder(),
             new WorkerAdmission(1, 0),
-            request -> results.add(request.deliveryResult));
+            this::recordResult);
+    private Runnable afterResult = () -> {};
     private boolean isRefusing;
     private TcpListener listener;
     private RawHttpClient client;
@@ -101,6 +98,45 @@ class ResponderTest {
                         "bids_total{funding_source=\"bidder\"} 1.0",
                         "bid_micros_total 7.0",
                         "duration_seconds_count 1");
+    }
+
+    @Test
+    void reportsWriteOnlyOnceTheCallerCanReadTheResponse() throws Exception {
+        WorkerRequest request = sendRequest(LONG_MILLIS);
+        var responseRead = new CompletableFuture<Boolean>();
+        request.answer = TestDeliveries.createDelivery(request, List.of(BID), getNanosAfter(LONG_MILLIS));
+        // The blocked loop cannot flush, so the response must have left before the result.
+        afterResult = responseRead::join;
+        loop.execute(() -> responder.writeAnswers(List.of(request)));
+
+        try {
+            assertThat(results.poll(30, SECONDS)).isEqualTo(Delivery.Result.WRITTEN);
+            assertThat(client.readResponse().status()).isEqualTo(200);
+        } finally {
+            responseRead.complete(true);
+        }
+    }
+
+    @Test
+    void discardsBidThatCannotBeRendered() throws Exception {
+        WorkerRequest request = sendRequest(LONG_MILLIS);
+        List<Bid> bids = List.of(createBid(createDefinition("x").withoutMarkup()));
+
+        answerRequest(request, TestDeliveries.createDelivery(request, bids, getNanosAfter(LONG_MILLIS)));
+
+        assertThat(client.readResponse().headers().get("X-No-Bid-Reason")).isEqualTo("unavailable");
+        assertThat(results).containsExactly(Delivery.Result.DISCARDED);
+    }
+
+    @Test
+    void discardsBidsOfOversizedResponse() throws Exception {
+        WorkerRequest request = sendRequest(LONG_MILLIS);
+        List<Bid> bids = Collections.nCopies(16, createBid(createDefinition("x".repeat(256 << 10))));
+
+        answerRequest(request, TestDeliveries.createDelivery(request, bids, getNanosAfter(LONG_MILLIS)));
+
+        assertThat(client.readResponse().status()).isEqualTo(400);
+        assertThat(results).containsExactly(Delivery.Result.DISCARDED);
     }
 
     @Test
@@ -186,6 +222,25 @@ class ResponderTest {
         assertThat(System.nanoTime() - request.arrivalNanos).isGreaterThan(delayNanos - 1_000_000);
     }
 
+    private static CampaignDefinition createDefinition(String markup) {
+        return CampaignDefinition.of(CampaignJson.parse("""
+                {"id": "c", "advertiser_id": "a", "budget_micros": 7, "bid_price_micros": 7,
+                 "creatives": [{"id": "b", "width": 1, "height": 1, "markup": "%s"}]}""".formatted(markup)));
+    }
+
+    private static Bid createBid(CampaignDefinition definition) {
+        return new Bid(
+                new Receipt(1, 0, 0, 7, 0, "request", "1"),
+                new CatalogEntry(0, 1, definition),
+                new Candidate(0, 1, 0, 7, ""),
+                FundingSource.BIDDER);
+    }
+
+    private void recordResult(WorkerRequest request) {
+        results.add(request.deliveryResult);
+        afterResult.run();
+    }
+
     private WorkerRequest sendRequest(long timeoutMillis) throws Exception {
         String body = Long.toString(timeoutMillis);
         client.write(
@@ -195,7 +250,7 @@ class ResponderTest {
     }
 
     private void deliverBid(WorkerRequest request, long permissionMillis) throws Exception {
-        answerRequest(request, TestDeliveries.createDelivery(request, BID, getNanosAfter(permissionMillis)));
+        answerRequest(request, TestDeliveries.createDelivery(request, List.of(BID), getNanosAfter(permissionMillis)));
     }
 
     private void answerRequest(WorkerRequest request, Object answer) throws Exception {

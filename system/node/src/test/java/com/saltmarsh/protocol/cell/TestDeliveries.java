@@ -6,9 +6,9 @@ import java.util.List;
 public final class TestDeliveries {
     private TestDeliveries() {}
 
-    public static Delivery createDelivery(Caller caller, Caller.Bid bid, long expiryNanos) {
+    public static Delivery createDelivery(Caller caller, List<Caller.Bid> bids, long expiryNanos) {
         var request = new PendingRequest(new byte[0], 0, 0, caller);
         request.requestId = "request";
-        return new Delivery(request, caller, List.of(), List.of(bid), expiryNanos, 0, null);
+        return new Delivery(request, caller, List.of(), bids, expiryNanos, 0, null);
     }
 }
