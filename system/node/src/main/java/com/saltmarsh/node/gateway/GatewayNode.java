@@ -77,7 +77,7 @@ public final class GatewayNode implements AutoCloseable {
     private void sampleDeadlines(DeadlineMonitor monitor) {
         boolean wasMissingDeadlines = isMissingDeadlines;
         isMissingDeadlines = monitor.recordSample(workers.metrics.countBids(), workers.metrics.countMissedDeadlines());
-        if (isMissingDeadlines || wasMissingDeadlines) {
+        if (isMissingDeadlines != wasMissingDeadlines) {
             cell.setMissingDeadlines(isMissingDeadlines);
         }
         if (isMissingDeadlines && !wasMissingDeadlines) {

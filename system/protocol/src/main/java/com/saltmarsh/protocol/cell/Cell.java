@@ -86,7 +86,8 @@ public final class Cell implements ProtocolNode {
         this.catalogDownload = new CatalogDownload(
                 catalogFollower, link, clock, config.terms().gateway().incarnation());
         this.sampler = new RequestSampler(clock.getNanos());
-        this.withdrawal = new Withdrawal(clock, link);
+        this.withdrawal =
+                new Withdrawal(clock, link, () -> lease != null && !warmingUp && lease.isServing() && !lease.isReady());
         this.logReporter = new LogReporter(receiptLog, link);
         this.prober = new ReplicaProber(config.terms().gateway(), clock);
         this.replicaLatencies = new ReplicaLatencies(clock, link, config.deadline());
@@ -272,6 +273,7 @@ public final class Cell implements ProtocolNode {
             replicaLatencies.sendProbesIfDue();
         }
         catalogDownload.repeatRequestIfDue();
+        withdrawal.sendRequestIfDue();
         if (awaitingDisk && !receiptLog.hasFailed()) {
             awaitingDisk = false;
             sendHello();
@@ -363,7 +365,7 @@ public final class Cell implements ProtocolNode {
         return isDrainConfirmed;
     }
 
-    /** Call this several times a second. A gateway that misses its deadlines is not ready while others can replace it. */
+    /** A gateway that misses its deadlines is not ready while others can replace it. */
     public void setMissingDeadlines(boolean isMissingDeadlines) {
         withdrawal.setRequested(isMissingDeadlines);
     }

@@ -94,7 +94,7 @@ final class CellSessions {
         return session.fenceAppended ? null : leases.findOpenLease(session.leaseId);
     }
 
-    /** Records that {@code session} misses its deadlines, and returns whether as many cells can take its traffic as do so. */
+    /** Records that {@code session} misses its deadlines or cannot bid, and returns whether as many cells can take its traffic as do so. */
     boolean tryPermitWithdrawal(CellSession session) {
         session.withdrawalRequestNanos = ticker.getRunningNanos();
         int balance = 0;
