@@ -11,13 +11,16 @@ import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
+import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
 import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.cluster.ClusterObserver;
 import com.saltmarsh.simulator.cluster.GatewayProcess;
 import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks the order of ledger time under every fault. While a majority of the replicas' wall clocks and all monotonic
@@ -30,6 +33,9 @@ public final class TimeChecker implements ClusterObserver {
     private final SimulatedCluster cluster;
     private final Ledger ledger;
     private final Map<Long, Long> asOfMillisByLease = new HashMap<>();
+    /** The bids that were sent with such a time while a wrong time was permitted. */
+    private final Set<Receipt> bidsAheadOfTrueTime = new HashSet<>();
+
     private LedgerTime lastTime = LedgerTime.UNKNOWN;
     private int recoveredCount;
     private boolean requiresTrueTime;
@@ -72,12 +78,27 @@ public final class TimeChecker implements ClusterObserver {
         }
         ledger.getLeaseTable().getLeases().forEach(this::checkLease);
         List<RecoveredReceipt> recovered = ledger.getRecoveredReceipts();
-        while (recoveredCount < recovered.size()) {
-            Receipt receipt = recovered.get(recoveredCount++).receipt();
-            if (requiresTrueTime && receipt.timeMillis() > getTrueMillis() + TOLERANCE_MILLIS) {
+        for (; recoveredCount < recovered.size(); recoveredCount++) {
+            Receipt receipt = recovered.get(recoveredCount).receipt();
+            if (requiresTrueTime
+                    && receipt.timeMillis() > getTrueMillis() + TOLERANCE_MILLIS
+                    && !isTimeOfEarlierBid(recovered, recoveredCount)) {
                 throw new CheckFailure("time: the recovered %s is ahead of trueMillis=%d", receipt, getTrueMillis());
             }
         }
+    }
+
+    /**
+     * A correction changes no receipt, so a bid that is confirmed afterwards keeps its time. The adjustment that offsets a
+     * late confirmation directly follows it, and has the same time.
+     */
+    private boolean isTimeOfEarlierBid(List<RecoveredReceipt> recovered, int index) {
+        Receipt receipt = recovered.get(index).receipt();
+        int bidIndex = recovered.get(index).kind() == Kind.ADJUSTMENT ? Math.max(0, index - 1) : index;
+        RecoveredReceipt bid = recovered.get(bidIndex);
+        return bid.kind() == Kind.CONFIRMED
+                && bidsAheadOfTrueTime.contains(bid.receipt())
+                && bid.receipt().timeMillis() == receipt.timeMillis();
     }
 
     private void checkLease(CellLease lease) {
@@ -92,13 +113,16 @@ public final class TimeChecker implements ClusterObserver {
 
     @Override
     public void onBid(GatewayProcess gateway, Caller.Bid bid) {
+        Receipt receipt = bid.receipt();
+        long latestMillis = getTrueMillis() + TOLERANCE_MILLIS;
         if (!requiresTrueTime) {
+            if (receipt.timeMillis() > latestMillis) {
+                bidsAheadOfTrueTime.add(receipt);
+            }
             return;
         }
         // The auction and the receipt precede the bid by at most the deadline.
         long earliestMillis = getTrueMillis() - cluster.getConfig().deadline().toMillis() - TOLERANCE_MILLIS;
-        long latestMillis = getTrueMillis() + TOLERANCE_MILLIS;
-        Receipt receipt = bid.receipt();
         if (receipt.timeMillis() < earliestMillis || receipt.timeMillis() > latestMillis) {
             throw new CheckFailure("time: %s was sent at trueMillis=%d", receipt, getTrueMillis());
         }
