@@ -202,7 +202,7 @@ public final class Cell implements ProtocolNode {
                             config,
                             clock,
                             link,
-                            new GrantRoute(link, delegationIds),
+                            new GrantRoute(link, delegationIds, catalog),
                             catalog,
                             receiptLog,
                             listener,

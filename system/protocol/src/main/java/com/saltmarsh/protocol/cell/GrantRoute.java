@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.message.DelegateMessage.DelegatedBatch;
 import com.saltmarsh.protocol.message.DelegateMessage.DelegatedReply;
 import com.saltmarsh.protocol.message.DelegateMessage.GrantSettlement;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.OfferId;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -26,20 +27,25 @@ import org.jspecify.annotations.Nullable;
 final class GrantRoute {
     private final WalletLink link;
     private final Map<Connection, Long> delegationIds;
+    private final Catalog catalog;
     /** The accepted grants that no committed report has settled, by campaign. */
     private final Int2IntOpenHashMap unsettledCounts = new Int2IntOpenHashMap();
 
     private Int2IntOpenHashMap reportedCounts = new Int2IntOpenHashMap();
     private DelegateAssignment assignment = new DelegateAssignment(0, 0, 0);
     private long assignmentTerm;
+    /** The wallet's catalog version at the latest reply that found the lease open. */
+    private long renewedCatalogVersion;
+
     private DelegateAssignment adopted = assignment;
     private Amounts received = new Amounts();
     private @Nullable GrantSettlement settlement;
 
     /** {@code delegationIds} has the latest announcement of each connected follower. */
-    GrantRoute(WalletLink link, Map<Connection, Long> delegationIds) {
+    GrantRoute(WalletLink link, Map<Connection, Long> delegationIds, Catalog catalog) {
         this.link = link;
         this.delegationIds = delegationIds;
+        this.catalog = catalog;
     }
 
     void onAssignment(DelegateAssignment newAssignment) {
@@ -72,13 +78,21 @@ final class GrantRoute {
     private boolean isWithinLimit(GrantBatch batch) {
         for (GrantRequest request : batch.requests()) {
             if (!request.prices().isEmpty()
-                    && unsettledCounts.get(request.prices().getCampaignIndex(0))
-                                    + batch.requests().size()
-                            > CellLease.MAX_DELEGATED_GRANT_COUNT) {
+                    && countAcceptableGrants(request.prices().getCampaignIndex(0)) < batch.requests().size()) {
                 return false;
             }
         }
         return true;
+    }
+
+    /**
+     * The holdback counts grants at the peak price of the moment of the fence or the election. A revision that is newer than
+     * the last renewal can follow that moment, and have a higher price.
+     */
+    private int countAcceptableGrants(int campaignIndex) {
+        return catalog.getEntry(campaignIndex).revision() > renewedCatalogVersion
+                ? 0
+                : CellLease.MAX_DELEGATED_GRANT_COUNT - unsettledCounts.get(campaignIndex);
     }
 
     /** Returns the reply with a refusal in place of each grant that a recovery could not charge. */
@@ -94,7 +108,7 @@ final class GrantRoute {
             if (isAdopted
                     && assignmentTerm == link.getTerm()
                     && adopted.equals(assignment)
-                    && unsettledCounts.get(grant.campaignIndex()) < CellLease.MAX_DELEGATED_GRANT_COUNT) {
+                    && countAcceptableGrants(grant.campaignIndex()) > 0) {
                 unsettledCounts.addTo(grant.campaignIndex(), 1);
                 grants.add(grant);
             } else {
@@ -130,7 +144,8 @@ final class GrantRoute {
     }
 
     /** Follows the reply to a report, if the lease is still open. */
-    void onReportCommitted() {
+    void onReportCommitted(long catalogVersion) {
+        renewedCatalogVersion = catalogVersion;
         if (!reportedCounts.isEmpty()) {
             reportedCounts.forEach((campaignIndex, count) -> unsettledCounts.addTo(campaignIndex, -count));
             unsettledCounts.values().removeIf((int count) -> count == 0);

@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.message.CellMessage.GrantReply;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -41,7 +42,7 @@ abstract class CellFixture {
     final GrantLimiter limiter = new GrantLimiter(clock, DEADLINE_NANOS);
     final List<String> logRecords = new ArrayList<>();
     final WalletLink link = new WalletLink();
-    final GrantRoute route = new GrantRoute(link, Map.of());
+    final GrantRoute route = new GrantRoute(link, Map.of(), new Catalog());
     CellConfig config;
     long logPosition;
     LeaseLog log;

@@ -12,6 +12,10 @@ import com.saltmarsh.protocol.message.DelegateMessage.DelegatedBatch;
 import com.saltmarsh.protocol.message.DelegateMessage.DelegatedReply;
 import com.saltmarsh.protocol.message.DelegateMessage.GrantSettlement;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
+import com.saltmarsh.protocol.message.CellMessage.GrantRequest;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.CampaignDefinition;
+import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.Grant;
 import java.util.List;
 import java.util.Map;
@@ -26,15 +30,17 @@ class GrantRouteTest {
     private final RecordingConnection leader = new RecordingConnection();
     private final RecordingConnection follower = new RecordingConnection();
     private final WalletLink link = new WalletLink();
-    private final GrantRoute route = new GrantRoute(link, Map.of(follower, DELEGATION_ID));
+    private final Catalog catalog = new Catalog();
+    private final GrantRoute route = new GrantRoute(link, Map.of(follower, DELEGATION_ID), catalog);
     private long nextSequence;
 
     @BeforeEach
     void adoptFollower() {
+        setPrice(1000);
         link.tryFollow(leader, new LeaderAnnouncement(1, 0, 0));
         route.onAssignment(new DelegateAssignment(1, 1, DELEGATION_ID));
         route.startReport(1);
-        route.onReportCommitted();
+        route.onReportCommitted(catalog.getVersion());
     }
 
     @Test
@@ -55,7 +61,7 @@ class GrantRouteTest {
         route.sendSettlement();
         assertThat(acceptGrants(1)).isEmpty();
 
-        route.onReportCommitted();
+        route.onReportCommitted(catalog.getVersion());
 
         assertThat(acceptGrants(LIMIT)).hasSize(LIMIT);
         assertThat(leader.takeMessages(GrantSettlement.class)
@@ -78,6 +84,30 @@ class GrantRouteTest {
         link.tryFollow(new RecordingConnection(), new LeaderAnnouncement(2, 0, 0));
 
         assertThat(acceptGrants(1)).isEmpty();
+    }
+
+    @Test
+    void usesOnlyTheLeaderForAnEditedCampaignUntilTheNextRenewal() {
+        var prices = new Amounts();
+        prices.add(0, 2000);
+        var batch = new GrantBatch(1, 0, List.of(new GrantRequest(1, 0, prices, 0)));
+        setPrice(2000);
+
+        route.sendBatch(batch);
+        assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1);
+        assertThat(acceptGrants(1)).isEmpty();
+
+        route.startReport(2);
+        route.onReportCommitted(catalog.getVersion());
+
+        route.sendBatch(batch);
+        assertThat(follower.takeMessages(DelegatedBatch.class)).hasSize(1);
+        assertThat(acceptGrants(1)).hasSize(1);
+    }
+
+    private void setPrice(long priceMicros) {
+        catalog.putDefinition(
+                0, new CampaignDefinition("campaign", priceMicros, priceMicros, Long.MAX_VALUE, new byte[0], new byte[0]));
     }
 
     private List<Grant> acceptGrants(int count) {
