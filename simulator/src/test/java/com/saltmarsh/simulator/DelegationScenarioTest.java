@@ -39,14 +39,19 @@ class DelegationScenarioTest {
         List<SimulatedNode> gateways = cluster.listNodes(Role.GATEWAY);
         SimulatedNode gateway = gateways.getFirst();
         SimulatedNode leader = cluster.getConsensus().getLeaderNode();
-        SimulatedNode follower = cluster.listNodes(Role.WALLET).stream().filter(replica -> !replica.equals(leader)).toList().get(followerIndex);
+        SimulatedNode follower = cluster.listNodes(Role.WALLET).stream()
+                .filter(replica -> !replica.equals(leader))
+                .toList()
+                .get(followerIndex);
         CellLease lease = fixture.findLease(gateway);
         assertThat(lease.isDelegated()).isTrue();
 
         // The gateway still receives the catalog, and its follower does not learn of the fence.
-        SimulatedNode bidder = cluster.getNode(lease.listStandaloneStreams().getFirst().getBidder().name());
+        SimulatedNode bidder = cluster.getNode(
+                lease.listStandaloneStreams().getFirst().getBidder().name());
         cluster.getNetwork().separateNodes(List.of(bidder), List.of(leader));
-        cluster.getNetwork().addPartition((source, destination) -> source.equals(gateway) && destination.equals(leader));
+        cluster.getNetwork()
+                .addPartition((source, destination) -> source.equals(gateway) && destination.equals(leader));
         fixture.scheduler.runFor(Duration.ofMillis(600));
         Runnable repair = cluster.getNetwork().separateNodes(List.of(leader), List.of(follower));
         fixture.scheduler.runUntil("the lease is fenced", Duration.ofSeconds(1), () -> !lease.isOpen());

@@ -78,7 +78,8 @@ final class GrantRoute {
     private boolean isWithinLimit(GrantBatch batch) {
         for (GrantRequest request : batch.requests()) {
             if (!request.prices().isEmpty()
-                    && countAcceptableGrants(request.prices().getCampaignIndex(0)) < batch.requests().size()) {
+                    && countAcceptableGrants(request.prices().getCampaignIndex(0))
+                            < batch.requests().size()) {
                 return false;
             }
         }

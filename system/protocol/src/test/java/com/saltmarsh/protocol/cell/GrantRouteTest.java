@@ -7,12 +7,12 @@ import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.message.CellMessage.GrantReply;
+import com.saltmarsh.protocol.message.CellMessage.GrantRequest;
 import com.saltmarsh.protocol.message.DelegateMessage.DelegateAssignment;
 import com.saltmarsh.protocol.message.DelegateMessage.DelegatedBatch;
 import com.saltmarsh.protocol.message.DelegateMessage.DelegatedReply;
 import com.saltmarsh.protocol.message.DelegateMessage.GrantSettlement;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
-import com.saltmarsh.protocol.message.CellMessage.GrantRequest;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.Catalog;
@@ -107,7 +107,8 @@ class GrantRouteTest {
 
     private void setPrice(long priceMicros) {
         catalog.putDefinition(
-                0, new CampaignDefinition("campaign", priceMicros, priceMicros, Long.MAX_VALUE, new byte[0], new byte[0]));
+                0,
+                new CampaignDefinition("campaign", priceMicros, priceMicros, Long.MAX_VALUE, new byte[0], new byte[0]));
     }
 
     private List<Grant> acceptGrants(int count) {
