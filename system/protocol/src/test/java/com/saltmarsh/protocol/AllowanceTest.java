@@ -102,6 +102,19 @@ class AllowanceTest {
     }
 
     @Test
+    void writeOffKeepsTheAllowanceOfACampaignThatIsPausedAfterTheFence() {
+        wallet.startTerm();
+        runLiveCell(Duration.ofSeconds(3));
+
+        putCampaign("campaign", PRICE, 0);
+        runLiveCell(TICK.multipliedBy(2));
+
+        Ledger ledger = wallet.replica.getLedger();
+        assertThat(ledger.getCampaigns().getAccounts().getAllowanceMicros(0)).isZero();
+        assertThat(ledger.computeWriteOffMicros(lost.lease)).isEqualTo(64 * PRICE);
+    }
+
+    @Test
     void holdbackOfALeaseInDoubtDoesNotCountAsMoneyLeft() {
         wallet.startTerm();
         runLiveCell(Duration.ofSeconds(3));
