@@ -99,7 +99,7 @@ final class ClusterCommand {
         @Option(
                 names = "--gateways",
                 paramLabel = "N",
-                description = "The number of gateways; 1 in a new cluster. At most one runs for each bidder.")
+                description = "The number of gateways; 2 in a new cluster. At most one runs for each bidder.")
         @Nullable
         Integer gatewayCount;
 
@@ -188,8 +188,7 @@ final class ClusterCommand {
 
         private LocalCluster createCluster() throws IOException {
 
-            // A batch and a lease cost the same whatever their traffic, so one gateway uses a machine best.
-            int newGatewayCount = Objects.requireNonNullElse(gatewayCount, 1);
+            int newGatewayCount = Objects.requireNonNullElse(gatewayCount, 2);
             int witnessCount = WitnessPolicy.DEFAULT.addWitness().witnessCount();
             return LocalCluster.create(
                     directory,

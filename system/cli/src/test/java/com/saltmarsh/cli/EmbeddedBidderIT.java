@@ -40,7 +40,7 @@ class EmbeddedBidderIT {
 
     @Test
     void servesWithThreeBiddersAndLeavesRequestsToTwo() throws Exception {
-        runCommand("cluster up --wallets 1 --deadline-ms 2000 --node-option=gateway:--warm-up-ms=0"
+        runCommand("cluster up --wallets 1 --gateways 1 --deadline-ms 2000 --node-option=gateway:--warm-up-ms=0"
                 + " --node-option=bidder:--warm-up-ms=0 --base-port=" + LoopbackPorts.reserveRange());
         runCommand("campaign create sale --advertiser acme --budget 5 --bid-cpm 1 --size 300x250 --markup x");
         manifest = ClusterManifest.read(directory);
