@@ -145,8 +145,8 @@ public final class FloorChecker implements ClusterObserver {
     public void onConnectionWrite(SimulatedConnection connection, Message message) {
         if (message instanceof CopyRequest request && isEmbedded(request.streamId())) {
             copiedStreamIds.put(connection.getRemoteEnd(), request.streamId());
-        } else if (message instanceof OfferCopy copy && copiedStreamIds.get(connection) instanceof Long streamId) {
-            dropOffers(streamId, copy.releasedSequence());
+        } else if (message instanceof OfferCopy copy && copiedStreamIds.containsKey(connection)) {
+            dropOffers(Objects.requireNonNull(copiedStreamIds.get(connection)), copy.releasedSequence());
         }
     }
 
