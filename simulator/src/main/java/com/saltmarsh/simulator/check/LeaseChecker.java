@@ -65,8 +65,7 @@ public final class LeaseChecker implements ClusterObserver {
                 confirmedByLeaseId.get(gateway.getProtocol().getStatus().leaseId());
         if (renewal == null || expiryNanos - renewal.requestNanos() > leaseTtlNanos) {
             throw new CheckFailure(
-                    "P2: %s permitted a write until expiryNanos=%d, after the lease of %s",
-                    gateway.getNode(), expiryNanos, renewal);
+                    "P2: %s permitted a write until expiryNanos=%d, after its lease", gateway.getNode(), expiryNanos);
         }
     }
 
