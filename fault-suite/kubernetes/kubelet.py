@@ -137,13 +137,14 @@ class Pod:
         security = self.manifest["spec"]["securityContext"]
         options = ["--unshare-user", "--uid", security["runAsUser"], "--gid", security["runAsGroup"], "--unshare-pid", "--as-pid-1"]
         options += ["--proc", "/proc", "--dev", "/dev", "--tmpfs", "/dev/shm", "--clearenv"]
-        for path in ["/usr", "/bin", "/lib", "/lib64", "/etc/resolv.conf", "/etc/alternatives", CHECKOUT, os.environ["JAVA_HOME"]]:
-            options += ["--ro-bind-try", path, path]
         for name, value in environment.items():
             options += ["--setenv", name, value]
         volumes = {volume["name"]: volume for volume in self.manifest["spec"]["volumes"]}
         for mount in self.container["volumeMounts"]:
             options += ["--ro-bind" if mount.get("readOnly") else "--bind", self.prepare_volume(volumes[mount["name"]]), mount["mountPath"]]
+        # These follow the volumes, because the one at /tmp would hide a checkout in that directory.
+        for path in ["/usr", "/bin", "/lib", "/lib64", "/etc/resolv.conf", "/etc/alternatives", CHECKOUT, os.environ["JAVA_HOME"]]:
+            options += ["--ro-bind-try", path, path]
         if self.container["securityContext"]["readOnlyRootFilesystem"]:
             options += ["--remount-ro", "/"]
         read_descriptor, write_descriptor = os.pipe()
