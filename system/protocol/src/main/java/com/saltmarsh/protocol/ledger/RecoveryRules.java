@@ -86,10 +86,13 @@ final class RecoveryRules {
         return new Applied();
     }
 
-    /** A bidder knows all that its witnesses do, so their reports count only if they close the stream or follow its write-off. */
+    /** A bidder knows all that its witnesses do, so their reports count only if they close the stream, or it is closed without its offers. */
     CommandResult recoverFromWitness(WitnessReport report, int formatVersion) {
         RecoveryReport offers = report.offers();
-        if (leases.findWrittenOffStream(offers.streamId()) != null) {
+        ClosedStream closedStream = formatVersion >= 4
+                ? leases.findStreamClosedWithoutOffers(offers.streamId())
+                : leases.findWrittenOffStream(offers.streamId());
+        if (closedStream != null) {
             storeReportedReceipts(offers.receipts());
             return new Applied();
         }
@@ -191,7 +194,13 @@ final class RecoveryRules {
         lease.updateProgress(lease.progress, report.logPosition());
         stageUnreportedReceipts(lease, report.receipts());
         if (report.part().isLast()) {
-            lease.streams.values().forEach(stream -> chargeStagedReceipts(stream, formatVersion));
+            for (LedgerStream stream : lease.streams.values()) {
+                if (formatVersion >= 4) {
+                    // A witness that has reported keeps no copy, and the backups can lack these receipts.
+                    storeReportedReceipts(stream.witnesses.listReceipts());
+                }
+                chargeStagedReceipts(stream, formatVersion);
+            }
             leases.closeLease(lease, Closer.LOG);
         }
         return new Applied();

@@ -145,12 +145,12 @@ final class BidderService {
         return streamId <= leases.getLastId() && leases.findOpenStream(streamId) == null;
     }
 
-    /** The witnesses of a written-off stream may hold the last copy of its receipts. */
+    /** After a write-off or a close by the log, the witnesses may hold the last or only other copy of a receipt. */
     private void settleCopy(BidderSession session, long streamId) {
         LedgerStream stream = leases.findOpenStream(streamId);
-        ClosedStream writtenOffStream = leases.findWrittenOffStream(streamId);
-        if (writtenOffStream != null && !writtenOffStream.replicated()) {
-            session.requestOnce(streamId, new WitnessRequest(writtenOffStream.leaseId(), streamId, 0));
+        ClosedStream closedStream = leases.findStreamClosedWithoutOffers(streamId);
+        if (closedStream != null && !closedStream.replicated()) {
+            session.requestOnce(streamId, new WitnessRequest(closedStream.leaseId(), streamId, 0));
         } else if (stream == null
                 ? isClosed(streamId)
                 : !stream.getWitnesses().isAwaited(session.getNode().incarnation())) {
@@ -171,11 +171,11 @@ final class BidderService {
             return;
         }
         LedgerStream stream = leases.findOpenStream(streamId);
-        ClosedStream writtenOffStream = leases.findWrittenOffStream(streamId);
+        ClosedStream closedStream = leases.findStreamClosedWithoutOffers(streamId);
         if (stream != null) {
             appendWitnessReport(session, connection, stream.getLease().getId(), report);
-        } else if (writtenOffStream != null) {
-            appendWitnessReport(session, connection, writtenOffStream.leaseId(), report);
+        } else if (closedStream != null) {
+            appendWitnessReport(session, connection, closedStream.leaseId(), report);
         }
     }
 
@@ -191,8 +191,7 @@ final class BidderService {
                     result,
                     firstIndex -> connection.send(new WitnessRequest(leaseId, streamId, firstIndex)));
             if (offers.part().isLast()
-                    && result instanceof CommandResult.Applied
-                    && leases.findWrittenOffStream(streamId) != null) {
+                    && result instanceof CommandResult.Applied) {
                 releaseCopy(session, streamId);
             }
         });
