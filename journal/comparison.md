@@ -125,3 +125,5 @@ prototype reached 229,000 requests/s. The prototype did not run here.
 
 At 145,000 requests/s, the medians of Saltmarsh's gateways, bidders and wallets were 30.1, 13.8 and 4.8 µs, and those of release 0.1.0
 were 29.9, 15.7 and 3.2. [The profile](request-cost.md) shows what remains of the gap to the prototype.
+
+![Latency against the offered rate, in every window](comparison-latency.svg)

@@ -123,6 +123,6 @@ but a gateway took 12.4 s of CPU time to start against 11.2, and its first secon
 - After a leader's death, gateways and bidders deoptimized Netty's promises and write path at their first refused connection.
   The warm-up now redials a closed port.
 
-Neither change was timed apart. [Performance](../docs/performance.md#starts) has the results.
+Neither change was timed apart. [Performance](performance-0.2.md#starts) has the results.
 Commit `6b90080`, in turn with those runs, had a bidder ready after 5.2, 6.4 and 6.8 s, a gateway after 6.0, 8.5 and 10.4 s,
 and everything after 15.9, 18.2 and 17.1 s. Its gateway's first second was 80% and 26% good.

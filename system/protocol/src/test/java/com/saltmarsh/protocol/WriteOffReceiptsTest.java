@@ -13,6 +13,8 @@ import com.saltmarsh.protocol.message.BidderMessage.RecoveryReport;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.CellProgress;
 import com.saltmarsh.protocol.message.CellMessage.CellReport;
+import com.saltmarsh.protocol.message.CellMessage.LogOrigin;
+import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.message.CellMessage.StreamRange;
 import com.saltmarsh.protocol.message.CellMessage.SuccessorRequest;
 import com.saltmarsh.protocol.message.ReportPart;
@@ -87,11 +89,7 @@ class WriteOffReceiptsTest {
 
     @Test
     void keepsReportedBidsThatAWitnessSendsBeforeOrAfterTheWriteOff() {
-        var range = new StreamRange(
-                stream.getId(), 0, 2, WalletFixture.createAmounts(2 * PRICE), new Amounts(), List.of(), false);
-        var _ = gateway.createReport(1, 0, List.of(), List.of()); // openWitnessedStream used reportSequence=1.
-        applyCommand(
-                new LeaderCommand.ApplyReport(gateway.createReport(5, 0, List.of(range), List.of()), new Amounts()));
+        reportFirstTwoBids();
         applyCommand(createWitnessCommand(firstWitness, 1, confirmed.subList(0, 1)));
 
         assertThat(wallet.applyCommand(new WriteOffLease(leaseId, 1))).isInstanceOf(CommandResult.Refused.class);
@@ -104,6 +102,28 @@ class WriteOffReceiptsTest {
         assertThat(ledger.getRecoveredReceipts()).containsAll(confirmed);
         assertThat(wallet.getSpend().spentMicros()).isEqualTo(SLICE_MICROS);
         assertThat(wallet.getSpend().presumedMicros()).isEqualTo(SLICE_MICROS - 3 * PRICE);
+    }
+
+    @Test
+    void keepsReportedBidsThatAWitnessSendsBeforeOrAfterACloseByTheLog() {
+        reportFirstTwoBids();
+        applyCommand(createWitnessCommand(firstWitness, 1, confirmed.subList(0, 1)));
+
+        applyCommand(new LeaderCommand.RecoverLog(new LogReport(leaseId, LogOrigin.ORIGINAL, 100, 0, List.of())));
+        assertThat(gateway.lease.getState()).isEqualTo(LeaseState.CLOSED);
+        assertThat(ledger.getRecoveredReceipts()).containsExactly(confirmed.getFirst());
+
+        applyCommand(createWitnessCommand(secondWitness, 2, confirmed.subList(1, 2)));
+        assertThat(ledger.getRecoveredReceipts()).containsExactlyElementsOf(confirmed.subList(0, 2));
+        assertThat(wallet.getSpend().spentMicros()).isEqualTo(2 * PRICE);
+    }
+
+    private void reportFirstTwoBids() {
+        var range = new StreamRange(
+                stream.getId(), 0, 2, WalletFixture.createAmounts(2 * PRICE), new Amounts(), List.of(), false);
+        var _ = gateway.createReport(1, 0, List.of(), List.of()); // openWitnessedStream used reportSequence=1.
+        applyCommand(
+                new LeaderCommand.ApplyReport(gateway.createReport(5, 0, List.of(range), List.of()), new Amounts()));
     }
 
     private LedgerStream openWitnessedStream() {
