@@ -421,7 +421,9 @@ class WitnessScenarioTest {
                         .closer())
                 .isEqualTo(Closer.WITNESSES);
         assertThat(getSpend().spentMicros()).isEqualTo(2 * PRICE);
-        oldWitness.getProcess().startDrain();
+        if (!drains) {
+            oldWitness.getProcess().startDrain();
+        }
         scheduler.runUntil("the old witness has drained", TIMEOUT, () -> !oldWitness.isUp());
     }
 

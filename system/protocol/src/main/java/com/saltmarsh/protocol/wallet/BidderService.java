@@ -190,8 +190,7 @@ final class BidderService {
                     offers.receipts().size(),
                     result,
                     firstIndex -> connection.send(new WitnessRequest(leaseId, streamId, firstIndex)));
-            if (offers.part().isLast()
-                    && result instanceof CommandResult.Applied) {
+            if (offers.part().isLast() && result instanceof CommandResult.Applied) {
                 releaseCopy(session, streamId);
             }
         });
