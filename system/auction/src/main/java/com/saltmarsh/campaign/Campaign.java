@@ -25,7 +25,8 @@ public record Campaign(
         List<Creative> creatives,
         String seat,
         boolean isPriceAtMaximum,
-        String name) {
+        String name,
+        Pacing pacing) {
 
     /** Whether the advertiser allows the campaign to bid. */
     public enum Status {
@@ -85,7 +86,8 @@ public record Campaign(
                 creatives,
                 seat,
                 false,
-                "");
+                "",
+                Pacing.DEFAULT);
     }
 
     /** Returns false if the maximum follows the price. */
@@ -108,7 +110,8 @@ public record Campaign(
                 creatives,
                 seat,
                 maxBidPriceMicros == bidPriceMicros,
-                name);
+                name,
+                pacing);
     }
 
     public Campaign withCreatives(List<Creative> newCreatives) {
@@ -125,7 +128,8 @@ public record Campaign(
                 newCreatives,
                 seat,
                 isPriceAtMaximum,
-                name);
+                name,
+                pacing);
     }
 
     public Campaign withBudgetMicros(long newBudgetMicros) {
@@ -142,7 +146,8 @@ public record Campaign(
                 creatives,
                 seat,
                 isPriceAtMaximum,
-                name);
+                name,
+                pacing);
     }
 
     public Campaign withStatus(Status newStatus) {
@@ -159,7 +164,8 @@ public record Campaign(
                 creatives,
                 seat,
                 isPriceAtMaximum,
-                name);
+                name,
+                pacing);
     }
 
     public Campaign withTargeting(Targeting newTargeting) {
@@ -176,7 +182,8 @@ public record Campaign(
                 creatives,
                 seat,
                 isPriceAtMaximum,
-                name);
+                name,
+                pacing);
     }
 
     public Campaign withName(String newName) {
@@ -193,6 +200,43 @@ public record Campaign(
                 creatives,
                 seat,
                 isPriceAtMaximum,
-                newName);
+                newName,
+                pacing);
+    }
+
+    public Campaign withPacing(Pacing newPacing) {
+        return new Campaign(
+                id,
+                advertiserId,
+                status,
+                budgetMicros,
+                bidPriceMicros,
+                maxBidPriceMicros,
+                startTime,
+                endTime,
+                targeting,
+                creatives,
+                seat,
+                isPriceAtMaximum,
+                name,
+                newPacing);
+    }
+
+    public Campaign withFlight(@Nullable Instant newStartTime, @Nullable Instant newEndTime) {
+        return new Campaign(
+                id,
+                advertiserId,
+                status,
+                budgetMicros,
+                bidPriceMicros,
+                maxBidPriceMicros,
+                newStartTime,
+                newEndTime,
+                targeting,
+                creatives,
+                seat,
+                isPriceAtMaximum,
+                name,
+                pacing);
     }
 }

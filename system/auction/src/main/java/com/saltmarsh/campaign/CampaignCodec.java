@@ -114,7 +114,8 @@ public final class CampaignCodec {
                 skipsCreatives ? List.of() : reader.readList(input -> readCreative(input, version)),
                 skipsCreatives || version == FIRST_VERSION ? "" : reader.readString(),
                 maxBidPriceMicros == PRICE_AT_MAXIMUM,
-                "");
+                "",
+                Pacing.DEFAULT);
         return skipsCreatives ? campaign : OptionalFields.readFields(campaign, reader);
     }
 

@@ -94,6 +94,7 @@ public final class CampaignJson {
         if (campaign.endTime() != null) {
             tree.put("end_time", campaign.endTime().toString());
         }
+        writePacing(campaign.pacing(), tree);
         writeTargeting(campaign.targeting(), tree.putObject("targeting"));
         ArrayNode creatives = tree.putArray("creatives");
         campaign.creatives().forEach(creative -> writeCreative(creative, creatives.addObject()));
@@ -116,7 +117,28 @@ public final class CampaignJson {
                 fields.readObjects("creatives", CampaignJson::readCreative),
                 fields.readString("seat"),
                 false,
-                fields.readString("name"));
+                fields.readString("name"),
+                readPacing(fields));
+    }
+
+    private static Pacing readPacing(JsonFields fields) {
+        return new Pacing(
+                fields.readEnum("pacing", Pacing.Mode.ASAP),
+                fields.readLimit("daily_budget_micros"),
+                fields.readTimeZone("time_zone"));
+    }
+
+    /** Writes only what is set, so a client of an earlier release sees no new field in its campaigns. */
+    private static void writePacing(Pacing pacing, ObjectNode tree) {
+        if (pacing.isEven()) {
+            tree.put("pacing", "even");
+        }
+        if (pacing.hasDailyBudget()) {
+            tree.put("daily_budget_micros", pacing.dailyBudgetMicros());
+        }
+        if (!pacing.timeZone().equals(TimeZones.UTC)) {
+            tree.put("time_zone", pacing.timeZone());
+        }
     }
 
     private static Targeting readTargeting(JsonFields fields) {

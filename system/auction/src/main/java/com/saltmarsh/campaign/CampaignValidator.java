@@ -94,6 +94,12 @@ public final class CampaignValidator {
         if (startTime != null && endTime != null && !endTime.isAfter(startTime)) {
             addError("end_time", endTime, "must be after start_time=" + startTime);
         }
+        if (campaign.pacing().isEven() && endTime == null && !campaign.pacing().hasDailyBudget()) {
+            addError(
+                    "pacing",
+                    "even",
+                    "needs end_time or a daily budget, to know the period over which to spread the budget");
+        }
         checkTargeting(campaign.targeting());
         checkCreatives(campaign.creatives());
         if (errors.isEmpty()) {

@@ -77,6 +77,28 @@ final class JsonFields {
         return value.longValue();
     }
 
+    /** Returns 0 if the field is absent. An explicit 0 is an error, because it could mean either no limit or no spend. */
+    long readLimit(String name) {
+        long value = readLong(name, -1);
+        if (value == 0 || (value < 0 && object.path(name).longValue() < 0)) {
+            addError(name, object.path(name), "must be positive; omit the field for no limit");
+        }
+        return Math.max(value, 0);
+    }
+
+    String readTimeZone(String name) {
+        if (!hasField(name)) {
+            return TimeZones.UTC;
+        }
+        String text = readString(name);
+        String zone = TimeZones.normalizeName(text);
+        if (zone == null) {
+            addError(name, object.path(name), TimeZones.describeRule(text));
+            return TimeZones.UTC;
+        }
+        return zone;
+    }
+
     @Nullable
     Instant readTime(String name) {
         if (!hasField(name)) {

@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.ledger;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Pacing;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import java.util.Arrays;
@@ -22,7 +23,10 @@ public enum CampaignField {
     SEGMENTS,
     CREATIVES,
     NAME,
-    EXCLUSIONS;
+    EXCLUSIONS,
+    PACING,
+    DAILY_BUDGET,
+    TIME_ZONE;
 
     /** Returns the field's bit in a stored set of fields. */
     int getMask() {
@@ -67,6 +71,9 @@ public enum CampaignField {
             case CREATIVES -> campaign.creatives();
             case NAME -> campaign.name();
             case EXCLUSIONS -> campaign.targeting().exclusions();
+            case PACING -> campaign.pacing().mode();
+            case DAILY_BUDGET -> campaign.pacing().dailyBudgetMicros();
+            case TIME_ZONE -> campaign.pacing().timeZone();
         };
     }
 
@@ -98,6 +105,10 @@ public enum CampaignField {
                 source.apply(CREATIVES).creatives(),
                 source.apply(SEAT).seat(),
                 source.apply(PRICES).isPriceAtMaximum(),
-                source.apply(NAME).name()));
+                source.apply(NAME).name(),
+                new Pacing(
+                        source.apply(PACING).pacing().mode(),
+                        source.apply(DAILY_BUDGET).pacing().dailyBudgetMicros(),
+                        source.apply(TIME_ZONE).pacing().timeZone())));
     }
 }

@@ -26,19 +26,7 @@ public record CampaignEdit(long offsetMillis, int campaignIndex, Kind kind, long
             case RAISE_BUDGET, LOWER_BUDGET -> campaign.withBudgetMicros(budgetMicros);
             case PAUSE -> campaign.withStatus(Campaign.Status.PAUSED);
             case RESUME -> campaign.withStatus(Campaign.Status.ACTIVE);
-            case END ->
-                new Campaign(
-                        campaign.id(),
-                        campaign.advertiserId(),
-                        campaign.status(),
-                        campaign.budgetMicros(),
-                        campaign.bidPriceMicros(),
-                        campaign.maxBidPriceMicros(),
-                        campaign.startTime(),
-                        runStartTime.plusMillis(offsetMillis),
-                        campaign.targeting(),
-                        campaign.creatives(),
-                        campaign.seat());
+            case END -> campaign.withFlight(campaign.startTime(), runStartTime.plusMillis(offsetMillis));
         };
     }
 }
