@@ -14,7 +14,7 @@ public final class WriteWorkload {
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
         var workload = new Workload(new WorkloadSpec(
-                1, "w", 40_000, WorkloadSpec.Traffic.MIXED, 1.0, false, 200_000, 600, 1, List.of(), 0.5, 0.5, 0,
+                1, "w", 40_000, WorkloadSpec.Traffic.MIXED, 1.0, false, 200_000, 600, 0, 1, List.of(), 0.5, 0.5, 0,
                 WorkloadSpec.CURRENT_REVISION));
         Files.write(
                 directory.resolve("campaigns.ndjson"),

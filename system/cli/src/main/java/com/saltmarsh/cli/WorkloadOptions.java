@@ -26,6 +26,12 @@ final class WorkloadOptions {
     private int durationSeconds;
 
     @Option(
+            names = "--burst-seconds",
+            paramLabel = "N",
+            description = "Send for N seconds, then wait for N seconds, in turn. Default: send all the time.")
+    private int burstSeconds;
+
+    @Option(
             names = "--campaigns",
             paramLabel = "N",
             defaultValue = "40000",
@@ -111,6 +117,7 @@ final class WorkloadOptions {
                 isCorrelated,
                 requestsPerSecond,
                 durationSeconds,
+                burstSeconds,
                 generatorCount,
                 phases,
                 restrictedShare,

@@ -36,7 +36,7 @@ final class BatchRecorder implements TrafficDriver.BatchConsumer {
                 batch.gateways.stream().map(gateway -> gateway.url).toList(),
                 batch.bidIdHashes,
                 batchLatencies);
-        if (batch.second >= warmupSeconds) {
+        if (batch.second >= warmupSeconds && batch.getAnswers().length > 0) {
             secondCount++;
             latenciesMicros.add(batchLatencies);
             for (Answer answer : batch.getAnswers()) {

@@ -53,6 +53,10 @@ public final class LoadGenerator {
         spec = workload.getSpec();
         WorkloadSpec.requireRange("generatorIndex", options.generatorIndex(), 0, spec.generatorCount() - 1);
         WorkloadSpec.requireRange("warmupSeconds", options.warmupSeconds(), 0, spec.durationSeconds() - 1);
+        if (spec.countSendingSeconds(options.warmupSeconds()) == 0) {
+            throw new UsageException("no burst of burstSeconds=%d lies between warmupSeconds=%d and durationSeconds=%d"
+                    .formatted(spec.burstSeconds(), options.warmupSeconds(), spec.durationSeconds()));
+        }
         if (spec.generatorCount() > 1 && options.startTime() == null) {
             throw new UsageException("generatorCount=%d needs a common start time".formatted(spec.generatorCount()));
         }

@@ -131,7 +131,7 @@ public final class Verifier {
                 runChecks(budgets),
                 reports.countWrongReports(),
                 measured.requestCount,
-                (double) measured.goodCount / (endSecond - firstSecond),
+                (double) measured.goodCount / history.getWorkload().getSpec().countSendingSeconds(firstSecond),
                 measured.computeGoodShare(),
                 (double) measured.byOutcome[RequestOutcome.BID.ordinal()] / measured.requestCount,
                 Percentiles.fromHistogram(latenciesMicros),

@@ -222,6 +222,29 @@ class LoadGeneratorTest {
                 .endsWith("was used before");
     }
 
+    @Test
+    void sendsAndVerifiesOnlyDuringBursts() throws Exception {
+        workload.getLists().forEach(auction::putList);
+        for (int index = 0; index < 200; index++) {
+            auction.putCampaign(index, workload.getCampaigns().get(index));
+        }
+        var target = LoadTarget.forUrls(List.of(startGateway(Behavior.HEALTHY)), "token", List.of(), "");
+        Path file = directory.resolve("run.record");
+        WorkloadSpec spec =
+                WorkloadSpec.createZipf(1, 200, 300, 3).withFeatureShare(0.5).withBurstSeconds(1);
+
+        LoadSummary summary = new LoadGenerator(new Workload(spec), target, LoadOptions.DEFAULTS, _ -> {}).runLoad(file);
+
+        List<Integer> requestCounts = new ArrayList<>();
+        History.readRecords(List.of(file)).forEachSecond((exchanges, _) -> requestCounts.add(exchanges.size()));
+        assertThat(requestCounts).containsExactly(300, 0, 300);
+        assertThat(summary.offeredPerSecond()).isEqualTo(300);
+        assertThat(Verifier.verifyRecords(List.of(file), VerifyOptions.DEFAULTS)
+                        .getCheck(Check.Name.ANSWERS)
+                        .examples())
+                .isEmpty();
+    }
+
     private String startReplica(int readinessStatus, int spendStatus) throws IOException {
         HttpServer server =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {

@@ -58,7 +58,7 @@ public final class RecordWriter {
                 answers,
                 index -> workload.createRequest(header.generatorIndex(), nextRequestIndex + index),
                 new GatewayWeights(gatewayUrls.size(), header.gatewaySkew())));
-        nextRequestIndex += answers.length;
+        nextRequestIndex += workload.getRequestsPerSecond(header.generatorIndex());
         writeEntry(EntryType.SECOND, columns);
     }
 

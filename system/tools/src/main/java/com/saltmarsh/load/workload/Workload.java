@@ -81,6 +81,9 @@ public final class Workload {
      * process conditioned on its count in each second, so a request's index determines its second and phase.
      */
     public long[] computeSendOffsetsNanos(int generatorIndex, int second) {
+        if (!spec.isSendingIn(second)) {
+            return new long[0];
+        }
         SplittableRandom random = Sampling.createRandom(spec.seed(), Sampling.Purpose.ARRIVALS, generatorIndex, second);
         double[] arrivals = new double[getRequestsPerSecond(generatorIndex) + 1];
         double elapsed = 0;

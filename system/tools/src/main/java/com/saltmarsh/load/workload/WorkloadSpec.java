@@ -3,6 +3,7 @@ package com.saltmarsh.load.workload;
 import com.saltmarsh.process.UsageException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Everything that determines a {@link Workload}.
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
  * @param campaignCount the number of campaigns under Zipf demand; each phase adds its own
  * @param correlated whether the campaigns with the most demand have the largest budgets
  * @param requestsPerSecond the rate of all generators together
+ * @param burstSeconds if above 0, requests are sent for that long and then not for as long, in turn
  * @param restrictedShare the share of the requests under Zipf demand that have {@link Restrictions}. Above 0, markup
  *     also varies in what they restrict.
  * @param metadataShare the share of those campaigns that declare a seat and creative metadata
@@ -30,6 +32,7 @@ public record WorkloadSpec(
         boolean correlated,
         int requestsPerSecond,
         int durationSeconds,
+        int burstSeconds,
         int generatorCount,
         List<Phase> phases,
         double restrictedShare,
@@ -62,6 +65,7 @@ public record WorkloadSpec(
         requireRange("generatorCount", generatorCount, 1, 1_000);
         requireRange("requestsPerSecond", requestsPerSecond, generatorCount, 10_000_000);
         requireRange("durationSeconds", durationSeconds, 1, 86_400);
+        requireRange("burstSeconds", burstSeconds, 0, durationSeconds);
         requireRange("restrictedShare", restrictedShare, 0, 1);
         requireRange("metadataShare", metadataShare, 0, 1);
         requireRange("featureShare", featureShare, 0, 1);
@@ -83,12 +87,26 @@ public record WorkloadSpec(
                 false,
                 requestsPerSecond,
                 durationSeconds,
+                0,
                 1,
                 List.of(),
                 0,
                 0,
                 0,
                 CURRENT_REVISION);
+    }
+
+    /** Returns the number of seconds with requests from {@code firstSecond} to the end. */
+    public int countSendingSeconds(int firstSecond) {
+        return (int) IntStream.range(firstSecond, durationSeconds).filter(this::isSendingIn).count();
+    }
+
+    boolean isSendingIn(int second) {
+        return burstSeconds == 0 || second / burstSeconds % 2 == 0;
+    }
+
+    public WorkloadSpec withBurstSeconds(int newBurstSeconds) {
+        return createCopy(copy -> copy.burstSeconds = newBurstSeconds);
     }
 
     public WorkloadSpec withIdPrefix(String newIdPrefix) {
@@ -141,6 +159,7 @@ public record WorkloadSpec(
                 copy.correlated,
                 requestsPerSecond,
                 durationSeconds,
+                copy.burstSeconds,
                 copy.generatorCount,
                 copy.phases,
                 copy.restrictedShare,
@@ -155,6 +174,7 @@ public record WorkloadSpec(
         Traffic traffic = traffic();
         double zipfExponent = zipfExponent();
         boolean correlated = correlated();
+        int burstSeconds = burstSeconds();
         int generatorCount = generatorCount();
         List<Phase> phases = phases();
         double restrictedShare = restrictedShare();
