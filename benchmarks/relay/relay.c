@@ -2,17 +2,20 @@
 //
 //   cc -O2 -pthread -Wall -Wextra -Werror -o relay relay.c
 //   relay echo LISTEN_HOST PORT
-//   relay gateway LISTEN_HOST PORT LOG_FILE ECHO_PORT ECHO_HOST...
+//   relay gateway LISTEN_HOST PORT LOG_FILE WORK_MICROS ECHO_PORT ECHO_HOST...
+//   relay respond LISTEN_HOST PORT
 //
 // The gateway sends its HTTP requests to the fastest echo process, in at most one batch per 0.5 ms. A second thread syncs
-// a 64-byte receipt for each reply, and answers with a no-bid of the size of a bid. It is a benchmark tool for trusted load
-// generators, not a server.
+// a 64-byte receipt for each reply, and answers with a no-bid of the size of a bid. An echo serves each connection in a process
+// of its own, and spends WORK_MICROS of CPU time on each request, as a pricer would. `respond` answers HTTP requests at once,
+// which measures the callers. This is a benchmark tool for trusted load generators, not a server.
 #define _GNU_SOURCE
 #include <err.h>
 #include <fcntl.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdio.h>
@@ -31,6 +34,7 @@ typedef struct {
     int32_t caller_socket;
     uint32_t payload_bytes;
     int64_t sent_nanos;
+    int64_t work_nanos;
 } FrameHeader;
 
 typedef struct {
@@ -48,6 +52,9 @@ static const char zeros[MAX_SOCKETS * RECEIPT_BYTES];
 static Connection *connections[MAX_SOCKETS];
 static int echo_sockets[MAX_EVENTS];
 static int echo_count;
+static int64_t work_nanos;
+static char response[1024];
+static int response_bytes;
 static int batch_socket = -1;
 static int64_t batch_due_nanos;
 static int64_t now_nanos;
@@ -57,6 +64,12 @@ static pthread_mutex_t unsynced_mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_cond_t unsynced_condition = PTHREAD_COND_INITIALIZER;
 static int unsynced_callers[MAX_SOCKETS];
 static size_t unsynced_count;
+
+static int64_t read_clock_nanos(clockid_t clock) {
+    struct timespec now;
+    clock_gettime(clock, &now);
+    return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
+}
 
 static void watch_socket(int socket) {
     struct epoll_event event = {.events = EPOLLIN, .data.fd = socket};
@@ -107,13 +120,14 @@ static void queue_frame(int socket, FrameHeader header, const char *payload) {
     connection->output_bytes += sizeof header + header.payload_bytes;
 }
 
-// The smoothed latency, plus the time for which the process has had requests and answered none.
+// The smoothed latency, plus the queued work, plus the time for which the process has had requests and answered none.
 static int64_t compute_cost(int socket) {
     const Connection *echo = connections[socket];
     if (echo == NULL) {
         return INT64_MAX;
     }
-    return echo->latency_nanos + (echo->unanswered_count > 0 ? now_nanos - echo->progress_nanos : 0);
+    return echo->latency_nanos + echo->unanswered_count * work_nanos
+        + (echo->unanswered_count > 0 ? now_nanos - echo->progress_nanos : 0);
 }
 
 static int select_echo_socket(void) {
@@ -150,7 +164,10 @@ static size_t consume_frame(int socket, const char *bytes, size_t byte_count) {
         return 0;
     }
     if (echo_count == 0) {
-        queue_frame(socket, (FrameHeader){header.caller_socket, RECEIPT_BYTES, header.sent_nanos}, zeros);
+        int64_t end_nanos = header.work_nanos == 0 ? 0 : read_clock_nanos(CLOCK_THREAD_CPUTIME_ID) + header.work_nanos;
+        while (end_nanos > 0 && read_clock_nanos(CLOCK_THREAD_CPUTIME_ID) < end_nanos) {
+        }
+        queue_frame(socket, (FrameHeader){header.caller_socket, RECEIPT_BYTES, header.sent_nanos, 0}, zeros);
     } else {
         record_reply(connections[socket], header);
     }
@@ -167,8 +184,12 @@ static size_t consume_request(int socket, const char *bytes, size_t byte_count) 
     if (byte_count < request_bytes) {
         return 0;
     }
+    if (echo_count == 0) {
+        send(socket, response, response_bytes, MSG_NOSIGNAL);
+        return request_bytes;
+    }
     batch_socket = batch_socket < 0 ? select_echo_socket() : batch_socket;
-    queue_frame(batch_socket, (FrameHeader){socket, request_bytes, now_nanos}, bytes);
+    queue_frame(batch_socket, (FrameHeader){socket, request_bytes, now_nanos, work_nanos}, bytes);
     if (connections[batch_socket]->unanswered_count++ == 0) {
         connections[batch_socket]->progress_nanos = now_nanos;
     }
@@ -179,6 +200,9 @@ static void read_connection(int socket) {
     Connection *connection = connections[socket];
     ssize_t read_bytes = read(socket, connection->input + connection->input_bytes, BUFFER_BYTES - connection->input_bytes);
     if (read_bytes <= 0) {
+        if (echo_count == 0 && connection->is_framed) {
+            exit(0);
+        }
         close(socket);
         free(connection);
         connections[socket] = NULL;
@@ -219,8 +243,6 @@ static void sync_and_respond(int log_descriptor, const int *callers, size_t call
         err(1, "cannot sync the log");
     }
     log_offset += receipt_bytes;
-    char response[1024];
-    int response_bytes = sprintf(response, "HTTP/1.1 204 No Content\r\nX-No-Bid-Reason: no-match\r\nX-Padding: %0500d\r\n\r\n", 0);
     for (size_t index = 0; index < caller_count; index++) {
         send(callers[index], response, response_bytes, MSG_NOSIGNAL);
     }
@@ -254,32 +276,53 @@ static int create_log(const char *path) {
     return descriptor;
 }
 
+// Returns in a child process for each connection.
+static int fork_for_connection(int listener) {
+    signal(SIGCHLD, SIG_IGN);
+    while (true) {
+        int socket = accept(listener, NULL, NULL);
+        if (fork() == 0) {
+            close(listener);
+            return socket;
+        }
+        close(socket);
+    }
+}
+
 int main(int argument_count, char **arguments) {
     bool is_echo = argument_count == 4 && strcmp(arguments[1], "echo") == 0;
-    if (!is_echo && (argument_count < 7 || argument_count > MAX_EVENTS || strcmp(arguments[1], "gateway") != 0)) {
-        errx(2, "usage: relay echo LISTEN_HOST PORT | relay gateway LISTEN_HOST PORT LOG_FILE ECHO_PORT ECHO_HOST...");
+    bool is_responder = argument_count == 4 && strcmp(arguments[1], "respond") == 0;
+    bool is_gateway = argument_count >= 8 && argument_count <= MAX_EVENTS && strcmp(arguments[1], "gateway") == 0;
+    if (!is_echo && !is_responder && !is_gateway) {
+        errx(2, "usage: relay echo|respond LISTEN_HOST PORT | relay gateway LISTEN_HOST PORT LOG_FILE WORK_MICROS ECHO_PORT ECHO_HOST...");
     }
+    response_bytes = sprintf(response, "HTTP/1.1 204 No Content\r\nX-No-Bid-Reason: no-match\r\nX-Padding: %0500d\r\n\r\n", 0);
+    int listener = open_socket(arguments[2], arguments[3], true);
+    int echoed_socket = is_echo ? fork_for_connection(listener) : -1;
     epoll_descriptor = epoll_create1(0);
-    int log_descriptor = is_echo ? -1 : create_log(arguments[4]);
+    if (is_echo) {
+        listener = -1;
+        add_connection(echoed_socket, true);
+    } else {
+        watch_socket(listener);
+    }
+    int log_descriptor = is_gateway ? create_log(arguments[4]) : -1;
+    work_nanos = is_gateway ? atol(arguments[5]) * 1000 : 0;
     pthread_t sync_thread;
     pthread_create(&sync_thread, NULL, run_sync_thread, &log_descriptor);
     int timer_descriptor = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
     watch_socket(timer_descriptor);
-    for (int index = 6; index < argument_count; index++) {
-        echo_sockets[echo_count] = open_socket(arguments[index], arguments[5], false);
+    for (int index = 7; index < argument_count; index++) {
+        echo_sockets[echo_count] = open_socket(arguments[index], arguments[6], false);
         add_connection(echo_sockets[echo_count++], true);
     }
-    int listener = open_socket(arguments[2], arguments[3], true);
-    watch_socket(listener);
     while (true) {
         struct epoll_event events[MAX_EVENTS];
         int event_count = epoll_wait(epoll_descriptor, events, MAX_EVENTS, -1);
-        struct timespec now;
-        clock_gettime(CLOCK_MONOTONIC, &now);
-        now_nanos = now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
+        now_nanos = read_clock_nanos(CLOCK_MONOTONIC);
         for (int index = 0; index < event_count; index++) {
             if (events[index].data.fd == listener) {
-                add_connection(accept(listener, NULL, NULL), is_echo);
+                add_connection(accept(listener, NULL, NULL), false);
             } else if (events[index].data.fd == timer_descriptor) {
                 // Disarming clears the expiration.
                 timerfd_settime(timer_descriptor, 0, &(struct itimerspec){0}, NULL);

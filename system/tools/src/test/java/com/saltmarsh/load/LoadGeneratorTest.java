@@ -233,7 +233,8 @@ class LoadGeneratorTest {
         WorkloadSpec spec =
                 WorkloadSpec.createZipf(1, 200, 300, 3).withFeatureShare(0.5).withBurstSeconds(1);
 
-        LoadSummary summary = new LoadGenerator(new Workload(spec), target, LoadOptions.DEFAULTS, _ -> {}).runLoad(file);
+        LoadSummary summary =
+                new LoadGenerator(new Workload(spec), target, LoadOptions.DEFAULTS, _ -> {}).runLoad(file);
 
         List<Integer> requestCounts = new ArrayList<>();
         History.readRecords(List.of(file)).forEachSecond((exchanges, _) -> requestCounts.add(exchanges.size()));

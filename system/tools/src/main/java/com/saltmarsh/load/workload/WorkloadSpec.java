@@ -98,7 +98,9 @@ public record WorkloadSpec(
 
     /** Returns the number of seconds with requests from {@code firstSecond} to the end. */
     public int countSendingSeconds(int firstSecond) {
-        return (int) IntStream.range(firstSecond, durationSeconds).filter(this::isSendingIn).count();
+        return (int) IntStream.range(firstSecond, durationSeconds)
+                .filter(this::isSendingIn)
+                .count();
     }
 
     boolean isSendingIn(int second) {
