@@ -1,5 +1,6 @@
 package com.saltmarsh.campaign;
 
+import java.util.EnumSet;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.WireFormatException;
@@ -20,8 +21,13 @@ public final class CampaignCodec {
     private static final int FIRST_VERSION = 1;
     private static final int VERSION = 3;
 
-    /** The status, the budget and two prices. */
-    private static final int HEAD_NUMBER_COUNT = 4;
+    /** The budget and two prices. */
+    private static final int HEAD_AMOUNT_COUNT = 3;
+
+    /** Added to the status if a {@link Pacing} follows it. A campaign with the default keeps the bytes of earlier releases. */
+    private static final int PACING_FLAG = 2;
+
+    private static final Codec<Pacing> PACING_CODEC = Codecs.deriveCodec(Pacing.class);
 
     /** Stands for a set maximum that equals the price. No valid maximum has this value. */
     private static final long PRICE_AT_MAXIMUM = -1;
@@ -61,7 +67,11 @@ public final class CampaignCodec {
         writer.writeInt(version);
         writer.writeString(campaign.id());
         writer.writeString(campaign.advertiserId());
-        writer.writeEnum(campaign.status());
+        boolean hasPacing = !campaign.pacing().equals(Pacing.DEFAULT);
+        writer.writeInt(campaign.status().ordinal() + (hasPacing ? PACING_FLAG : 0));
+        if (hasPacing) {
+            PACING_CODEC.write(campaign.pacing(), writer);
+        }
         writer.writeLong(campaign.budgetMicros());
         writer.writeLong(campaign.bidPriceMicros());
         writer.writeLong(campaign.isPriceAtMaximum() ? PRICE_AT_MAXIMUM : campaign.maxBidPriceMicros());
@@ -82,6 +92,11 @@ public final class CampaignCodec {
         return reader.readString();
     }
 
+    /** Decodes the ids, status, amounts, times and pacing, in a time that does not depend on the campaign's size. */
+    public static Campaign decodeHead(byte[] bytes) {
+        return readCampaign(new WireReader(bytes), EnumSet.allOf(CampaignPart.class));
+    }
+
     /** Decodes the result of {@link #encode}, and throws {@link WireFormatException} for malformed bytes. */
     public static Campaign decode(byte[] bytes) {
         return readCampaign(new WireReader(bytes), Set.of());
@@ -97,7 +112,9 @@ public final class CampaignCodec {
         }
         String id = reader.readString();
         String advertiserId = reader.readString();
-        Campaign.Status status = reader.readEnum(Campaign.Status.values());
+        int statusCode = reader.readInt();
+        Pacing pacing = readPacing(statusCode, reader);
+        Campaign.Status status = Campaign.Status.values()[statusCode % PACING_FLAG];
         long budgetMicros = reader.readLong();
         long bidPriceMicros = reader.readLong();
         long maxBidPriceMicros = reader.readLong();
@@ -114,9 +131,15 @@ public final class CampaignCodec {
                 skipsCreatives ? List.of() : reader.readList(input -> readCreative(input, version)),
                 skipsCreatives || version == FIRST_VERSION ? "" : reader.readString(),
                 maxBidPriceMicros == PRICE_AT_MAXIMUM,
-                "",
-                Pacing.DEFAULT);
+                "", pacing);
         return skipsCreatives ? campaign : OptionalFields.readFields(campaign, reader);
+    }
+
+    private static Pacing readPacing(int statusCode, WireReader reader) {
+        if (statusCode < 0 || statusCode >= 2 * PACING_FLAG) {
+            throw new WireFormatException("statusCode=%d must be from 0 to %d".formatted(statusCode, 2 * PACING_FLAG - 1));
+        }
+        return statusCode < PACING_FLAG ? Pacing.DEFAULT : PACING_CODEC.read(reader);
     }
 
     /** Moves {@code reader} to the targeting's length. */
@@ -124,7 +147,8 @@ public final class CampaignCodec {
         reader.readInt();
         reader.skipString();
         reader.skipString();
-        for (int index = 0; index < HEAD_NUMBER_COUNT; index++) {
+        readPacing(reader.readInt(), reader);
+        for (int index = 0; index < HEAD_AMOUNT_COUNT; index++) {
             reader.readLong();
         }
         readTime(reader);

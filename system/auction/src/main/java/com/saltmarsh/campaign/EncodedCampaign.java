@@ -7,7 +7,7 @@ import java.util.EnumSet;
 import java.util.Set;
 
 /**
- * A result of {@link CampaignCodec#encode}, split into its head (ids, status, prices and schedule) and its parts. A
+ * A result of {@link CampaignCodec#encode}, split into its head (ids, status, prices, times and pacing) and its parts. A
  * marker can stand for an omitted part.
  */
 public final class EncodedCampaign {

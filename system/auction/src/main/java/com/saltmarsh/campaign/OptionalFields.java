@@ -22,15 +22,12 @@ final class OptionalFields {
         /** See {@link ListCodec}. */
         EXCLUSION_SET,
         /** A creative's index, and its value. */
-        NATIVE_AD,
-        PACING
+        NATIVE_AD
     }
 
     private static final Codec<NoticeUrls> NOTICE_URLS_CODEC = Codecs.deriveCodec(NoticeUrls.class);
 
     private static final Codec<NativeAd> NATIVE_AD_CODEC = Codecs.deriveCodec(NativeAd.class);
-
-    private static final Codec<Pacing> PACING_CODEC = Codecs.deriveCodec(Pacing.class);
 
     private OptionalFields() {}
 
@@ -38,10 +35,6 @@ final class OptionalFields {
         if (!campaign.name().isEmpty()) {
             writer.writeEnum(Tag.NAME);
             writer.writeString(campaign.name());
-        }
-        if (!campaign.pacing().equals(Pacing.DEFAULT)) {
-            writer.writeEnum(Tag.PACING);
-            PACING_CODEC.write(campaign.pacing(), writer);
         }
         for (int index = 0; index < campaign.creatives().size(); index++) {
             Creative creative = campaign.creatives().get(index);
@@ -64,7 +57,6 @@ final class OptionalFields {
         while (reader.hasRemaining()) {
             result = switch (reader.readEnum(Tag.values())) {
                 case NAME -> result.withName(reader.readString());
-                case PACING -> result.withPacing(PACING_CODEC.read(reader));
                 case EXCLUSION_SET -> {
                     var _ = ExclusionSet.read(reader);
                     yield result;

@@ -1,5 +1,6 @@
 package com.saltmarsh.campaign;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +24,9 @@ class PacingTest {
         assertThat(campaign.pacing()).isEqualTo(new Pacing(Pacing.Mode.EVEN, 7, "Asia/Tokyo"));
         assertThat(CampaignJson.parse(CampaignJson.format(campaign))).isEqualTo(campaign);
         assertThat(CampaignCodec.decode(CampaignCodec.encode(campaign))).isEqualTo(campaign);
+        byte[] pausedBytes = CampaignCodec.encode(campaign.withStatus(Campaign.Status.PAUSED));
+        assertThat(CampaignCodec.decodeHead(new EncodedCampaign(pausedBytes).omitPart(CampaignPart.CREATIVES)))
+                .isEqualTo(campaign.withStatus(Campaign.Status.PAUSED).withCreatives(List.of()));
     }
 
     @Test
