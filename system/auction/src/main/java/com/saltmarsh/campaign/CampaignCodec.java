@@ -1,6 +1,5 @@
 package com.saltmarsh.campaign;
 
-import java.util.EnumSet;
 import com.saltmarsh.wire.Codec;
 import com.saltmarsh.wire.Codecs;
 import com.saltmarsh.wire.WireFormatException;
@@ -9,6 +8,7 @@ import com.saltmarsh.wire.WireWriter;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -131,13 +131,15 @@ public final class CampaignCodec {
                 skipsCreatives ? List.of() : reader.readList(input -> readCreative(input, version)),
                 skipsCreatives || version == FIRST_VERSION ? "" : reader.readString(),
                 maxBidPriceMicros == PRICE_AT_MAXIMUM,
-                "", pacing);
+                "",
+                pacing);
         return skipsCreatives ? campaign : OptionalFields.readFields(campaign, reader);
     }
 
     private static Pacing readPacing(int statusCode, WireReader reader) {
         if (statusCode < 0 || statusCode >= 2 * PACING_FLAG) {
-            throw new WireFormatException("statusCode=%d must be from 0 to %d".formatted(statusCode, 2 * PACING_FLAG - 1));
+            throw new WireFormatException(
+                    "statusCode=%d must be from 0 to %d".formatted(statusCode, 2 * PACING_FLAG - 1));
         }
         return statusCode < PACING_FLAG ? Pacing.DEFAULT : PACING_CODEC.read(reader);
     }

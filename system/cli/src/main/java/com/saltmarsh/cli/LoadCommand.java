@@ -8,6 +8,7 @@ import com.saltmarsh.load.LoadSummary;
 import com.saltmarsh.load.LoadTarget;
 import com.saltmarsh.load.Routing;
 import com.saltmarsh.load.workload.Workload;
+import com.saltmarsh.load.workload.WorkloadSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,8 @@ import picocli.CommandLine.Option;
             "      --generator-count 16 --generator-index 3 --start-time 2027-03-01T12:00:00Z"
         })
 final class LoadCommand implements Callable<Integer> {
+    private static final double PACED_GATEWAY_SKEW = 0.5;
+
     @Mixin
     private LoadTargetOptions targetOptions;
 
@@ -67,8 +70,9 @@ final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--gateway-skew",
             paramLabel = "S",
-            description = "Give the kth gateway the weight 1/k^S. Default: 0, which is even.")
-    private double gatewaySkew;
+            description =
+                    "Give the kth gateway the weight 1/k^S. Default: 0, which is even, or 0.5 with the phase paced or midnight.")
+    private @Nullable Double gatewaySkew;
 
     @Option(
             names = "--threads",
@@ -130,6 +134,7 @@ final class LoadCommand implements Callable<Integer> {
             FileFormats.requireUncompressedName(recordFile.toString(), "record");
         }
         LoadTarget target = targetOptions.createTarget();
+        WorkloadSpec spec = workloadOptions.createSpec(Objects.requireNonNullElseGet(startTime, Instant::now));
         LoadOptions options = new LoadOptions(
                 generatorIndex,
                 startTime,
@@ -137,13 +142,12 @@ final class LoadCommand implements Callable<Integer> {
                 threadCount,
                 pinsCpus,
                 new ConnectionOptions(initialConnections, maxConnections, connectionReuse, usesHttp2),
-                gatewaySkew,
+                Objects.requireNonNullElse(gatewaySkew, spec.findPacingPhase().isPresent() ? PACED_GATEWAY_SKEW : 0),
                 routing,
                 Duration.ofMillis(responseTimeoutMillis),
                 Duration.ofMillis(settleTimeoutMillis));
-        Workload workload =
-                new Workload(workloadOptions.createSpec(Objects.requireNonNullElseGet(startTime, Instant::now)));
-        LoadSummary summary = new LoadGenerator(workload, target, options, System.err::println).runLoad(recordFile);
+        LoadSummary summary =
+                new LoadGenerator(new Workload(spec), target, options, System.err::println).runLoad(recordFile);
         System.out.println(isJson ? ApiJson.MAPPER.writeValueAsString(summary) : summary.formatLine());
         return 0;
     }

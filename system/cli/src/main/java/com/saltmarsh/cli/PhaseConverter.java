@@ -11,7 +11,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Parses {@code NAME[,KEY=VALUE...]}, the argument of {@code saltmarsh load --phase}. */
 final class PhaseConverter implements ITypeConverter<Phase> {
-    static final String NAMES = "flash-crowd, moving-crowd, cascade, floors, near-exhaustion, single-winner or edits";
+    static final String NAMES =
+            "flash-crowd, moving-crowd, cascade, floors, near-exhaustion, single-winner, edits, paced or midnight";
     private static final List<String> KEYS = List.of("start", "end", "share", "campaigns", "budget");
 
     @Override
@@ -44,8 +45,14 @@ final class PhaseConverter implements ITypeConverter<Phase> {
             case "near-exhaustion" -> Phase.createNearExhaustion(startSecond, endSecond, 50);
             case "single-winner" -> Phase.createSingleWinner(startSecond, endSecond);
             case "edits" -> Phase.createEdits(startSecond, endSecond, 20);
+            case "paced" -> Phase.createPaced(startSecond, endSecond);
+            case "midnight" -> Phase.createMidnight(startSecond, endSecond);
             default -> throw new IllegalArgumentException("the name must be " + NAMES);
         };
+        if (defaults.kind().isPacing() && !List.of("start", "end").containsAll(settings.keySet())) {
+            throw new IllegalArgumentException(
+                    "this phase paces the campaigns of --campaigns, and takes only start and end");
+        }
         if (defaults.kind() != Phase.Kind.PARALLEL && settings.containsKey("budget")) {
             throw new IllegalArgumentException("this phase sets its own budgets");
         }

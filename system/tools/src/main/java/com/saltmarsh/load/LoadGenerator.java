@@ -23,9 +23,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -107,12 +109,27 @@ public final class LoadGenerator {
             List<EventLoop> loops, GatewayMonitor monitor, WalletClient wallet, OutputStream output)
             throws IOException, InterruptedException {
         long leaseTtlMillis = usesWallet ? wallet.fetchLeaseTtlMillis() : 0;
-        Instant biddingTime = usesWallet ? importCampaigns(wallet) : Instant.now();
-        GeneratorWarmUp.warmUpSenders(requestsPerSecond, loops, tlsContext, listener, options.startTime());
-        RunClock clock = new RunClock(chooseStartTime(biddingTime));
+        Workload datedWorkload = workload;
+        Instant startTime = options.startTime();
+        // Paced campaigns contain the start time, so it is chosen before their import, and after the slow warm-up.
+        boolean isPaced = spec.findPacingPhase().isPresent();
+        boolean warmsUpFirst = isPaced && startTime == null;
+        if (warmsUpFirst) {
+            GeneratorWarmUp.warmUpSenders(requestsPerSecond, loops, tlsContext, listener, null);
+        }
+        if (isPaced) {
+            startTime = Objects.requireNonNullElseGet(startTime, this::estimateReadyTime)
+                    .truncatedTo(ChronoUnit.MILLIS);
+            datedWorkload = new Workload(spec, startTime);
+        }
+        Instant biddingTime = usesWallet ? importCampaigns(wallet, datedWorkload) : Instant.now();
+        if (!warmsUpFirst) {
+            GeneratorWarmUp.warmUpSenders(requestsPerSecond, loops, tlsContext, listener, startTime);
+        }
+        RunClock clock = new RunClock(chooseStartTime(startTime, biddingTime));
         RecordWriter writer = new RecordWriter(
                 output,
-                workload,
+                datedWorkload,
                 new RunHeader(
                         spec,
                         options.generatorIndex(),
@@ -149,23 +166,30 @@ public final class LoadGenerator {
         return recorder.createSummary(targetCpu, generatorCpu, driver.statistics.drainSendLags());
     }
 
+    /** Allows 8 s for a small import and the wait after it, and 28 s for one of 40,000 campaigns. */
+    private Instant estimateReadyTime() {
+        return Instant.now()
+                .plusSeconds(8 + workload.getCampaigns().size() / 2_000)
+                .truncatedTo(ChronoUnit.SECONDS);
+    }
+
     /** Returns the time by which the campaigns must bid: 2 s after a small import, 5 s after one of 40,000. */
-    private Instant importCampaigns(WalletClient wallet) throws IOException, InterruptedException {
+    private Instant importCampaigns(WalletClient wallet, Workload datedWorkload)
+            throws IOException, InterruptedException {
         int campaignCount = workload.getCampaigns().size();
         listener.onProgress("Importing %d campaigns with the id prefix %s".formatted(campaignCount, spec.idPrefix()));
         for (ExclusionList list : workload.getLists()) {
             wallet.putList(list);
         }
-        wallet.importNewCampaigns(workload.getCampaigns());
+        wallet.importNewCampaigns(datedWorkload.getCampaigns());
         return Instant.now().plusMillis(2_000 + 3_000L * campaignCount / 40_000);
     }
 
-    private Instant chooseStartTime(Instant biddingTime) throws IOException {
+    private static Instant chooseStartTime(@Nullable Instant startTime, Instant biddingTime) throws IOException {
         Instant readyTime = Collections.max(List.of(biddingTime, Instant.now().plus(TrafficDriver.LEAD_TIME)));
-        Instant startTime = options.startTime();
         if (startTime != null && startTime.isBefore(readyTime)) {
-            throw new IOException(
-                    "startTime=%s is too early: this generator is ready at %s".formatted(startTime, readyTime));
+            throw new IOException("startTime=%s is too early: this generator is ready at %s; set a later --start-time"
+                    .formatted(startTime, readyTime));
         }
         return startTime == null ? readyTime : startTime;
     }

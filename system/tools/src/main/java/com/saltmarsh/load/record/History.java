@@ -23,7 +23,7 @@ public final class History {
     private History(List<RunRecord> records) throws IOException {
         this.records = records;
         header = records.getFirst().header;
-        workload = new Workload(header.spec());
+        workload = new Workload(header.spec(), Instant.ofEpochMilli(header.startEpochMillis()));
         requireOneCompleteRun();
         polls = records.stream()
                 .flatMap(record -> record.decodePolls(workload.getCampaigns().size()).stream())
@@ -46,7 +46,7 @@ public final class History {
     }
 
     public Instant getStartTime() {
-        return Instant.ofEpochMilli(header.startEpochMillis());
+        return workload.getStartTime();
     }
 
     public int getWarmupSeconds() {

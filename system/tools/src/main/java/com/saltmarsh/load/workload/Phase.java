@@ -25,7 +25,15 @@ public record Phase(
         /** Each campaign has a deal of its own, and all requests move to the next deal every 50 ms, in a cycle. */
         MOVING,
         /** As {@link #PARALLEL}, with floors from 1 to 20 times the campaigns' price. */
-        FLOORS
+        FLOORS,
+        /** Has no campaigns or requests of its own, and paces those under Zipf demand. See {@link PacingSampler}. */
+        PACED,
+        /** As {@link #PACED}, with a daily budget for each campaign and one midnight for all. */
+        MIDNIGHT;
+
+        public boolean isPacing() {
+            return this == PACED || this == MIDNIGHT;
+        }
     }
 
     public Phase {
@@ -68,6 +76,16 @@ public record Phase(
     /** A quarter of the campaigns each is raised after exhaustion, lowered, paused and resumed, or ended. */
     public static Phase createEdits(int startSecond, int endSecond, int campaignCount) {
         return new Phase(Kind.EDITS, startSecond, endSecond, 0, campaignCount, 0);
+    }
+
+    /** All campaigns under Zipf demand are paced for the whole run. Short flights and midnights lie within the phase. */
+    public static Phase createPaced(int startSecond, int endSecond) {
+        return new Phase(Kind.PACED, startSecond, endSecond, 0, 1, 0);
+    }
+
+    /** All campaigns under Zipf demand have a daily budget, and their day ends in the middle of the phase. */
+    public static Phase createMidnight(int startSecond, int endSecond) {
+        return new Phase(Kind.MIDNIGHT, startSecond, endSecond, 0, 1, 0);
     }
 
     double computeTrafficShare(long second, int requestsPerSecond) {

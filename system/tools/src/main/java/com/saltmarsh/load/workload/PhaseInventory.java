@@ -60,6 +60,8 @@ final class PhaseInventory {
                 case MOVING -> addCampaign(id, dealId, drawSmallBudgetMicros(random), PRICE_MICROS);
                 case FLOORS ->
                     addCampaign(id, dealId, drawSmallBudgetMicros(random), MIN_FLOOR_MICROS, MAX_FLOOR_MICROS);
+                case PACED, MIDNIGHT ->
+                    throw new IllegalArgumentException("kind=%s has no inventory".formatted(phase.kind()));
             }
         }
         addCampaign(formatBackfillId(), formatBackfillId(), BACKFILL_BUDGET_MICROS, BACKFILL_PRICE_MICROS);

@@ -18,7 +18,8 @@ final class Sampling {
         RESTRICTIONS,
         MARKUP,
         METADATA,
-        FEATURES
+        FEATURES,
+        PACING
     }
 
     private Sampling() {}

@@ -3,6 +3,7 @@ package com.saltmarsh.load.workload;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.ExclusionList;
 import com.saltmarsh.wire.WireWriter;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -22,23 +23,40 @@ public final class Workload {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
 
     private final WorkloadSpec spec;
+    private final Instant startTime;
     private final Market market;
     private final PhaseInventory[] phases;
     private final List<Campaign> campaigns;
     private final Map<String, Integer> campaignIndexes = new HashMap<>();
     private final RequestJsonWriter jsonWriter;
 
+    /** Creates the workload of a run that starts at the epoch. */
     public Workload(WorkloadSpec spec) {
+        this(spec, Instant.EPOCH);
+    }
+
+    /** Only the flights and time zones of paced campaigns depend on {@code startTime}. */
+    public Workload(WorkloadSpec spec, Instant startTime) {
         this.spec = spec;
+        this.startTime = startTime;
         market = new Market(spec);
         List<Campaign> allCampaigns = new ArrayList<>(new ZipfCampaigns(spec, market).createCampaigns());
         List<AdPlacement> placements = new ArrayList<>(market.placements);
-        phases = new PhaseInventory[spec.phases().size()];
-        for (int index = 0; index < phases.length; index++) {
-            phases[index] = new PhaseInventory(spec, index, allCampaigns.size(), placements.size());
-            allCampaigns.addAll(phases[index].campaigns);
-            placements.addAll(phases[index].placements);
+        spec.findPacingPhase().ifPresent(phase -> {
+            var sampler = new PacingSampler(spec, phase, startTime);
+            for (int index = 0; index < allCampaigns.size(); index++) {
+                allCampaigns.set(index, sampler.addPacing(allCampaigns.get(index), index));
+            }
+        });
+        List<PhaseInventory> inventories = new ArrayList<>();
+        for (int index = 0; index < spec.phases().size(); index++) {
+            if (!spec.phases().get(index).kind().isPacing()) {
+                inventories.add(new PhaseInventory(spec, index, allCampaigns.size(), placements.size()));
+                allCampaigns.addAll(inventories.getLast().campaigns);
+                placements.addAll(inventories.getLast().placements);
+            }
         }
+        phases = inventories.toArray(PhaseInventory[]::new);
         campaigns = List.copyOf(allCampaigns);
         campaigns.forEach(campaign -> campaignIndexes.put(campaign.id(), campaignIndexes.size()));
         placements.addAll(market.restrictedPlacements);
@@ -47,6 +65,10 @@ public final class Workload {
 
     public WorkloadSpec getSpec() {
         return spec;
+    }
+
+    public Instant getStartTime() {
+        return startTime;
     }
 
     /** Returns the campaigns as they are before any edit: those under Zipf demand, then those of each phase. */

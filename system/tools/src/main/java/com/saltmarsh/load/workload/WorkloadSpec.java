@@ -2,6 +2,7 @@ package com.saltmarsh.load.workload;
 
 import com.saltmarsh.process.UsageException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -73,7 +74,15 @@ public record WorkloadSpec(
         for (Phase phase : phases) {
             requireRange("phase start", phase.startSecond(), 0, durationSeconds - 1);
         }
+        if (phases.stream().filter(phase -> phase.kind().isPacing()).count() > 1) {
+            throw new UsageException(
+                    "phases may contain only one paced or midnight phase, because each paces all campaigns");
+        }
         phases = List.copyOf(phases);
+    }
+
+    public Optional<Phase> findPacingPhase() {
+        return phases.stream().filter(phase -> phase.kind().isPacing()).findFirst();
     }
 
     /** Returns unrestricted mixed traffic from one generator, with Zipf 1.0 demand that is uncorrelated with budget. */

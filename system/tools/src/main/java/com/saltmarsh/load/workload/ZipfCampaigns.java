@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
  * Where a privacy signal rules out segments, they target domains or only their deal.
  */
 final class ZipfCampaigns {
+    static final String HOUSE_ADVERTISER_ID = "house";
+
     private static final long MIN_BUDGET_CENTS = 200;
     private static final long MAX_BUDGET_CENTS = 500_000_000;
     private static final long MICROS_PER_CENT = 10_000;
@@ -146,13 +148,16 @@ final class ZipfCampaigns {
         String id = formatCampaignId(index);
         CampaignTraits traits = CampaignTraits.createHouse(spec);
         var factory = new Creatives(
-                id, "house", spec.restrictedShare() > 0 ? List.of(CampaignTraits.HOUSE_CATEGORY) : List.of(), traits);
+                id,
+                HOUSE_ADVERTISER_ID,
+                spec.restrictedShare() > 0 ? List.of(CampaignTraits.HOUSE_CATEGORY) : List.of(),
+                traits);
         List<Creative> creatives = new ArrayList<>();
         Market.BANNER_SIZES.forEach(size -> creatives.add(factory.createBanner(size)));
         creatives.add(factory.createVideo(15, Market.MIME_TYPES.getFirst()));
         return new Campaign(
                 id,
-                "house",
+                HOUSE_ADVERTISER_ID,
                 Campaign.Status.ACTIVE,
                 MAX_BUDGET_CENTS * MICROS_PER_CENT,
                 100,
