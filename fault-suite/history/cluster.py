@@ -9,7 +9,8 @@ from dataclasses import dataclass
 
 WALLETS = ["wallet-0", "wallet-1", "wallet-2"]
 GATEWAYS = ["gateway-0", "gateway-1"]
-BIDDERS = ["bidder-0", "bidder-1", "bidder-2", "bidder-3"]
+# With three bidders per gateway the embedded bidders serve. Standalone ones take over while a bidder has failed.
+BIDDERS = [f"bidder-{index}" for index in range(3 * len(GATEWAYS))]
 NODES = WALLETS + GATEWAYS + BIDDERS
 HTTP_PORT, PEER_PORT, RAFT_PORT = 11000, 11001, 11002
 ROUTER_ADDRESS = "192.0.2.254"
@@ -93,6 +94,7 @@ class Cluster:
         for node in NODES:
             self.start_node(node)
         self.wait_for_readiness()
+        self.wait_for_embedded_bidders()
 
     def start_node(self, node):
         role = node.split("-")[0]
@@ -123,6 +125,22 @@ class Cluster:
             wait_until(f"status 200 from /readyz of node={node}",
                        lambda: self.get_running_process(node) and self.send_request(node, "GET", "/readyz").status == 200)
 
+    def wait_for_embedded_bidders(self):
+        for node in GATEWAYS:
+            wait_until(f"a serving embedded bidder on node={node}",
+                       lambda: self.read_metric(node, 'saltmarsh_gateway_embedded_bidder{state="serving"}'))
+
+    def wait_for_embedded_auctions(self):
+        """Needs bid requests on every gateway."""
+        name = "saltmarsh_gateway_embedded_auctions_total"
+        for node in GATEWAYS:
+            start_count = self.read_metric(node, name)
+            wait_until(f"an auction of the embedded bidder of node={node}", lambda: self.read_metric(node, name) > start_count)
+
+    def read_metric(self, node, name):
+        lines = self.send_request(node, "GET", "/metrics").body.splitlines()
+        return float(next(line for line in lines if line.startswith(f"{name} ")).split()[-1])
+
     def read_ledger(self, path):
         """Returns the first call with status 200 on any replica."""
         def try_replicas():
@@ -133,7 +151,7 @@ class Cluster:
 
     def send_request(self, node, method, path, body=None, content_type="application/json", timeout_seconds=15, if_match=None):
         """After a timeout the connection stays open, as the node sees it when the caller's FIN is lost."""
-        token = self.tokens["bid" if node in GATEWAYS else "admin"]
+        token = self.tokens["bid" if path == "/openrtb2/bid" else "admin"]
         connection = http.client.HTTPConnection(get_address(node), HTTP_PORT, timeout=timeout_seconds)
         headers = {"Authorization": f"Bearer {token}", "Content-Type": content_type} | ({"If-Match": if_match} if if_match else {})
         entity_tag = ""

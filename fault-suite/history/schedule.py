@@ -62,6 +62,7 @@ class FaultSchedule:
         self.generator.shuffle(rounds)
         for run_round in rounds:
             time.sleep(1)
+            self.cluster.wait_for_embedded_auctions()
             run_round()
             self.cluster.wait_for_readiness()
 

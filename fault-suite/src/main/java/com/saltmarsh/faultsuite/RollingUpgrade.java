@@ -69,6 +69,7 @@ final class RollingUpgrade {
                     gateway.name() + " got the new field",
                     () -> cluster.readLog(gateway).contains(NextBuild.NOTE_LINE + NOTE));
         }
+        cluster.waitUntilEmbeddedBiddersServe();
         // The client selects the first replica, which must now read the field from its disk.
         restartNodes(List.of(nodes.getFirst()), /* usesNextBuild= */ true);
         String note = cluster.getJson(CAMPAIGN_PATH).path("note").asText();

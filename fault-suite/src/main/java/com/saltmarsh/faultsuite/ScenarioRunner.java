@@ -77,6 +77,9 @@ final class ScenarioRunner implements Callable<Integer> {
             Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
             cluster.startCluster();
             events = runLoad(scenario, cluster, recordFile);
+            if (scenario.setup() == Setup.DEFAULT && cluster.areAllNodesRunning()) {
+                cluster.waitUntilEmbeddedBiddersServe();
+            }
             Files.write(
                     directory.resolve("events.ndjson"),
                     events.stream().map(FaultEvent::formatJson).toList());
@@ -145,6 +148,8 @@ final class ScenarioRunner implements Callable<Integer> {
 
     private List<FaultEvent> runScript(Scenario scenario, TestCluster cluster, Instant startTime) throws Exception {
         Instant faultTime = startTime.plusSeconds(Scenario.FAULT_SECOND);
+        Thread.sleep(Instant.now().until(faultTime.minusSeconds(3)));
+        cluster.requireExpectedDataPath();
         Thread.sleep(Instant.now().until(faultTime.minusSeconds(1)));
         var injector = new FaultInjector(cluster);
         Thread.sleep(Instant.now().until(faultTime));

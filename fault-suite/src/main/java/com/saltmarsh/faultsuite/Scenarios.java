@@ -48,24 +48,51 @@ final class Scenarios {
 
     static List<Scenario> listScenarios() {
         var local = new Scenarios(Setup.DEFAULT);
-        local.addBidderScenarios();
         local.addCommonScenarios();
-        Stream.of(TWO_BIDDERS, TWO_GATEWAYS, FOLLOWER, LEADER_AND_FOLLOWER, LEADER_AND_GATEWAY, LEADER_AND_BIDDER)
-                .forEach(local::addKillAndPause);
-        Stream.of(BIDDER, TWO_GATEWAYS, LEADER_AND_GATEWAY)
-                .forEach(target -> local.addPartition(target, Direction.BOTH));
-        Stream.of(TWO_GATEWAYS, LEADER_AND_GATEWAY).forEach(local::addDestruction);
-        Stream.of(TWO_GATEWAYS, GATEWAY_AND_BIDDER).forEach(local::addDamageWithDestruction);
-        local.addPartition(GATEWAY, Direction.OUTBOUND);
+        local.addRollingRestart();
+        Stream.of(FOLLOWER, LEADER_AND_FOLLOWER, LEADER_AND_GATEWAY).forEach(local::addKillAndPause);
+        local.addPartition(LEADER_AND_GATEWAY, Direction.BOTH);
+        local.addDestruction(LEADER_AND_GATEWAY);
         local.addPartition(LEADER, Direction.OUTBOUND);
-        Stream.of(Direction.INBOUND, Direction.OUTBOUND).forEach(local::addLeaderPartitionFromCells);
-        local.addLeaderPartitionFromBidders();
-        local.addDiskScenarios();
-        local.addDiskLossWithPausedBidder();
-        Stream.of(LEADER, FOLLOWER).forEach(local::addRestartWithDeadReplica);
+        local.addLeaderPartitionFromCells(Direction.INBOUND);
+        local.addWalletRollback();
+        local.addDiskReplacements(/* hasOldCopy= */ true);
         local.addScenario(
-                "write-off", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 45, WriteOff::loseCellAndWriteOff);
+                "fill-gateway-disk",
+                Requirement.NAMESPACES,
+                RecoveryLimits.GATEWAY,
+                55,
+                injector -> fillDisk(injector, GATEWAY));
+        Stream.of(LEADER, FOLLOWER).forEach(local::addRestartWithDeadReplica);
         local.addScenario("rotate-tokens", Requirement.NONE, RecoveryLimits.ONE_NODE, 18, TokenRotation::rotateTokens);
+
+        var threeGateways = new Scenarios(Setup.THREE_GATEWAYS);
+        threeGateways.addKill(TWO_GATEWAYS, 30);
+        threeGateways.addPartition(TWO_GATEWAYS, Direction.BOTH);
+        threeGateways.addDamageWithDestruction(TWO_GATEWAYS);
+
+        // At least one scenario for each kind of fault, and all that need a bidder with offers of its own.
+        var standalone = new Scenarios(Setup.STANDALONE);
+        standalone.addBidderScenarios();
+        Stream.of(TWO_BIDDERS, LEADER_AND_BIDDER).forEach(standalone::addKillAndPause);
+        standalone.addPause(TWO_GATEWAYS);
+        standalone.addPartition(BIDDER, Direction.BOTH);
+        standalone.addPartition(GATEWAY, Direction.OUTBOUND);
+        standalone.addLeaderPartitionFromCells(Direction.OUTBOUND);
+        standalone.addLeaderPartitionFromBidders();
+        standalone.addDestruction(TWO_GATEWAYS);
+        standalone.addDamageWithDestruction(GATEWAY_AND_BIDDER);
+        standalone.addDiskReplacements(/* hasOldCopy= */ false);
+        standalone.addDiskLossWithPausedBidder();
+        standalone.addScenario(
+                "fill-leader-disk",
+                Requirement.NAMESPACES,
+                RecoveryLimits.ONE_NODE,
+                // The Raft log is preallocated, so the first write to fail can be a snapshot, 30 s later.
+                60,
+                injector -> fillDisk(injector, LEADER));
+        standalone.addScenario(
+                "write-off", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 45, WriteOff::loseCellAndWriteOff);
 
         var https = new Scenarios(Setup.HTTPS);
         https.addScenario(
@@ -82,6 +109,7 @@ final class Scenarios {
         quorum.addCommonScenarios();
         var quorumStandalone = new Scenarios(Setup.QUORUM_STANDALONE);
         quorumStandalone.addBidderScenarios();
+        quorumStandalone.addRollingRestart();
         var embedded = new Scenarios(Setup.EMBEDDED);
         embedded.addDestruction(GATEWAY_AND_WITNESS);
         embedded.addPause(GATEWAY_AND_WITNESS);
@@ -138,6 +166,8 @@ final class Scenarios {
                 FloorFaults::partitionStoresAndDestroyZone);
         return Stream.of(
                         local,
+                        threeGateways,
+                        standalone,
                         https,
                         nextBuild,
                         embedded,
@@ -165,6 +195,9 @@ final class Scenarios {
         Stream.of(GATEWAY, LEADER, CELL, LEADER_AND_CELL).forEach(target -> addPartition(target, Direction.BOTH));
         Stream.of(GATEWAY, LEADER).forEach(target -> addPartition(target, Direction.INBOUND));
         addLeaderPartitionFromCells(Direction.BOTH);
+    }
+
+    private void addRollingRestart() {
         addScenario("rolling-restart", Requirement.NONE, RecoveryLimits.ONE_NODE, 120, injector -> {
             for (Node node : injector.selectNodes(ALL)) {
                 injector.restartGracefully(node);
@@ -279,40 +312,28 @@ final class Scenarios {
                 });
     }
 
-    private void addDiskScenarios() {
+    private void addWalletRollback() {
         addScenario("roll-back-wallet", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 42, injector -> {
             Node follower = injector.selectNodes(FOLLOWER).getFirst();
             Path copy = injector.copyDataDirectory(follower);
             loseFollowerCommits(injector, _ -> injector.rollBackRaftStorage(follower, copy));
         });
-        for (boolean hasOldCopy : List.of(false, true)) {
-            String prefix = hasOldCopy ? "restore-" : "wipe-";
-            addScenario(
-                    prefix + "wallet",
-                    Requirement.NONE,
-                    RecoveryLimits.AFTER_REPAIR,
-                    42,
-                    injector -> replaceWalletDisk(injector, hasOldCopy));
-            addScenario(
-                    prefix + "gateway",
-                    Requirement.NONE,
-                    RecoveryLimits.GATEWAY,
-                    28,
-                    injector -> replaceGatewayDisk(injector, hasOldCopy, List.of()));
-        }
+    }
+
+    private void addDiskReplacements(boolean hasOldCopy) {
+        String prefix = hasOldCopy ? "restore-" : "wipe-";
         addScenario(
-                "fill-gateway-disk",
-                Requirement.NAMESPACES,
+                prefix + "wallet",
+                Requirement.NONE,
+                RecoveryLimits.AFTER_REPAIR,
+                42,
+                injector -> replaceWalletDisk(injector, hasOldCopy));
+        addScenario(
+                prefix + "gateway",
+                Requirement.NONE,
                 RecoveryLimits.GATEWAY,
-                55,
-                injector -> fillDisk(injector, GATEWAY));
-        addScenario(
-                "fill-leader-disk",
-                Requirement.NAMESPACES,
-                RecoveryLimits.ONE_NODE,
-                // The Raft log is preallocated, so the first write to fail can be a snapshot, 30 s later.
-                60,
-                injector -> fillDisk(injector, LEADER));
+                28,
+                injector -> replaceGatewayDisk(injector, hasOldCopy, List.of()));
     }
 
     private void addDiskLossWithPausedBidder() {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** The nodes that a fault hits, by their function just before it. */
 enum Target {
     BIDDER,
-    /** Both bidders of one cell. */
+    /** Two bidders of one cell. */
     TWO_BIDDERS,
     GATEWAY,
     /** Of three gateways, so one of them holds a backup of the other. */

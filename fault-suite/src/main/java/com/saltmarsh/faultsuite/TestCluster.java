@@ -45,8 +45,8 @@ final class TestCluster implements AutoCloseable {
     /** Many clusters share a machine, so the deadline leaves room for scheduling delays. */
     static final Duration DEADLINE = Duration.ofMillis(100);
 
-    /** The number of replicas, and of gateways. */
-    private static final int NODES_PER_ROLE = 3;
+    /** With fewer CPUs, a gateway serves its callers on the cell's thread. */
+    private static final int MIN_CPUS_FOR_WORKERS = 3;
 
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
 
@@ -71,7 +71,7 @@ final class TestCluster implements AutoCloseable {
         this.extraOptions = extraOptions;
         int basePort = LoopbackPorts.reserveRange();
         for (NodeRole role : NodeRole.values()) {
-            for (int index = 0; index < NODES_PER_ROLE * (role == BIDDER ? setup.biddersPerGateway : 1); index++) {
+            for (int index = 0; index < setup.getNodeCount(role); index++) {
                 String name = role.getLabel() + "-" + index;
                 String host = hasNamespaces ? Namespaces.formatAddress(nodes.size()) : "127.0.0.1";
                 nodes.add(new Node(
@@ -125,8 +125,26 @@ final class TestCluster implements AutoCloseable {
             }
         }
         if (setup.embedding == Setup.Embedding.SERVING) {
-            for (Node gateway : getNodes(GATEWAY)) {
-                waitForEmbeddedState(gateway, "serving");
+            waitUntilEmbeddedBiddersServe();
+        }
+    }
+
+    void waitUntilEmbeddedBiddersServe() throws Exception {
+        for (Node gateway : getNodes(GATEWAY)) {
+            waitForEmbeddedState(gateway, "serving");
+        }
+    }
+
+    /** Throws unless each gateway's process has run auctions the way that the setup is meant to test. */
+    void requireExpectedDataPath() throws IOException, InterruptedException {
+        for (Node gateway : getNodes(GATEWAY)) {
+            if (setup.embedding == Setup.Embedding.SERVING
+                    && readGauge(gateway, "saltmarsh_gateway_embedded_auctions_total") == 0) {
+                throw new IllegalStateException("the embedded bidder of node=%s has run no auction".formatted(gateway.name()));
+            }
+            if (Runtime.getRuntime().availableProcessors() >= MIN_CPUS_FOR_WORKERS
+                    && readGauge(gateway, "saltmarsh_gateway_workers") < 2) {
+                throw new IllegalStateException("node=%s has no worker threads".formatted(gateway.name()));
             }
         }
     }
@@ -193,6 +211,10 @@ final class TestCluster implements AutoCloseable {
 
     Process getProcess(Node node) {
         return Objects.requireNonNull(processes.get(node));
+    }
+
+    boolean areAllNodesRunning() {
+        return processes.values().stream().allMatch(Process::isAlive);
     }
 
     /** Selects the build of the nodes that start from now on. */

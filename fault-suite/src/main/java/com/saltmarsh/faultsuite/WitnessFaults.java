@@ -19,17 +19,11 @@ final class WitnessFaults {
         cluster.waitForEmbeddedState(gateway, "lacks_copies");
         TestCluster.waitUntil(gateway.name() + " is ready", () -> cluster.isReady(gateway));
         injector.restartNodes(witnesses);
-        waitUntilAllServe(cluster);
+        cluster.waitUntilEmbeddedBiddersServe();
 
         injector.pauseNodes(witnesses.subList(0, 1));
         Thread.sleep(PAUSE_DURATION);
         injector.resumeNodes(witnesses.subList(0, 1));
-        waitUntilAllServe(cluster);
-    }
-
-    private static void waitUntilAllServe(TestCluster cluster) throws Exception {
-        for (Node gateway : cluster.getNodes(NodeRole.GATEWAY)) {
-            cluster.waitForEmbeddedState(gateway, "serving");
-        }
+        cluster.waitUntilEmbeddedBiddersServe();
     }
 }
