@@ -50,7 +50,13 @@ enum Setup {
     final int witnessCount;
     final Embedding embedding;
 
-    Setup(String namePrefix, Durability durability, int gatewayCount, int biddersPerGateway, int witnessCount, Embedding embedding) {
+    Setup(
+            String namePrefix,
+            Durability durability,
+            int gatewayCount,
+            int biddersPerGateway,
+            int witnessCount,
+            Embedding embedding) {
         this.namePrefix = namePrefix;
         this.durability = durability;
         this.gatewayCount = gatewayCount;

@@ -140,7 +140,8 @@ final class TestCluster implements AutoCloseable {
         for (Node gateway : getNodes(GATEWAY)) {
             if (setup.embedding == Setup.Embedding.SERVING
                     && readGauge(gateway, "saltmarsh_gateway_embedded_auctions_total") == 0) {
-                throw new IllegalStateException("the embedded bidder of node=%s has run no auction".formatted(gateway.name()));
+                throw new IllegalStateException(
+                        "the embedded bidder of node=%s has run no auction".formatted(gateway.name()));
             }
             if (Runtime.getRuntime().availableProcessors() >= MIN_CPUS_FOR_WORKERS
                     && readGauge(gateway, "saltmarsh_gateway_workers") < 2) {

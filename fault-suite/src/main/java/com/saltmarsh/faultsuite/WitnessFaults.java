@@ -1,6 +1,5 @@
 package com.saltmarsh.faultsuite;
 
-import com.saltmarsh.cluster.NodeRole;
 import java.time.Duration;
 import java.util.List;
 

@@ -4,6 +4,7 @@ import com.saltmarsh.openrtb.BidRequest;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's query state, caches and tie-breaking for a {@link CampaignIndex}. A thread other than the index's writer
@@ -35,6 +36,15 @@ public final class CampaignSearcher {
     public void loadRequest(BidRequest request, long epochMillis, List<FilledImpression> filledImpressions) {
         cursor.loadRequest(
                 request, epochMillis, WorkCounter.computeStepLimit(index.getCampaignCount()), filledImpressions);
+    }
+
+    /**
+     * Lets each slot of a pod list its candidates whatever the other slots list, and returns what then enforces the
+     * pods' rules, or null if no pod has a candidate. A slot first lists the campaign that wins it at the index's prices,
+     * even if later ones have higher prices. Must follow {@link #loadRequest} with the same {@code filledImpressions}.
+     */
+    public @Nullable PodSelection deferPodReservations(List<FilledImpression> filledImpressions) {
+        return cursor.deferPodReservations(filledImpressions);
     }
 
     /** A long match calls {@code deadlineCheck} periodically, and throws {@link MatchTimeoutException} if it is true. */

@@ -54,6 +54,11 @@ public final class MatchCursor {
     private final Int2ObjectOpenHashMap<PodWinner> podWinners = new Int2ObjectOpenHashMap<>();
 
     private @Nullable PodWinner podWinner;
+
+    /** Set while the request's candidates are reserved by the caller, after the match. */
+    private @Nullable PodSelection podSelection;
+
+    private int openImpressionIndex;
     private boolean isAtStart;
     private long remainingRunnerUpSteps;
     private long indexVersion;
@@ -78,7 +83,13 @@ public final class MatchCursor {
         if (!findNext()) {
             return false;
         }
-        query.reserveCreative(campaign, creativeIndex);
+        if (podSelection == null) {
+            query.reserveCreative(campaign, creativeIndex);
+        } else {
+            String impressionId =
+                    query.getRequest().impressions().get(openImpressionIndex).id();
+            podSelection.addCandidate(openImpressionIndex, impressionId, campaign, creativeIndex);
+        }
         return true;
     }
 
@@ -143,16 +154,10 @@ public final class MatchCursor {
     void loadRequest(
             BidRequest request, long newEpochMillis, long stepLimit, List<FilledImpression> filledImpressions) {
         epochMillis = newEpochMillis;
-        cursors.invalidate();
         remainingRunnerUpSteps = stepLimit / 4;
-        skippedImpressionIndexes.clear();
         podWinners.clear();
-        query.loadRequest(request, stepLimit);
-        for (FilledImpression filled : filledImpressions) {
-            query.selectImpression(filled.impressionIndex());
-            query.reserveCreative(campaign.wrap(index.getWords(filled.campaignIndex())), filled.creativeIndex());
-            skippedImpressionIndexes.set(filled.impressionIndex());
-        }
+        podSelection = null;
+        loadQuery(request, stepLimit, filledImpressions);
         // The winners of a pod are reserved before any runner-up.
         for (int impressionIndex = 0; impressionIndex < request.impressions().size(); impressionIndex++) {
             if (query.isInPod(impressionIndex)) {
@@ -167,7 +172,36 @@ public final class MatchCursor {
         }
     }
 
+    /** See {@link CampaignSearcher#deferPodReservations}. */
+    @Nullable
+    PodSelection deferPodReservations(List<FilledImpression> filledImpressions) {
+        if (podWinners.isEmpty()) {
+            return null;
+        }
+        BidRequest request = query.getRequest();
+        podSelection = new PodSelection(index.terms, request);
+        loadQuery(request, query.work.getRemainingSteps(), filledImpressions);
+        return podSelection;
+    }
+
+    /** Drops all reservations except those of {@code filledImpressions}. */
+    private void loadQuery(BidRequest request, long stepLimit, List<FilledImpression> filledImpressions) {
+        cursors.invalidate();
+        skippedImpressionIndexes.clear();
+        query.loadRequest(request, stepLimit);
+        for (FilledImpression filled : filledImpressions) {
+            campaign.wrap(index.getWords(filled.campaignIndex()));
+            query.selectImpression(filled.impressionIndex());
+            query.reserveCreative(campaign, filled.creativeIndex());
+            if (podSelection != null) {
+                podSelection.reserveCreative(filled.impressionIndex(), campaign, filled.creativeIndex());
+            }
+            skippedImpressionIndexes.set(filled.impressionIndex());
+        }
+    }
+
     void open(int impressionIndex) {
+        openImpressionIndex = impressionIndex;
         if (indexVersion != index.lock.getVersion()) {
             indexVersion = index.lock.getVersion();
             podWinners.clear();
@@ -229,7 +263,10 @@ public final class MatchCursor {
         }
         if (podWinner != null && isAtStart) {
             isAtStart = false;
-            seekPodWinner(podWinner);
+            if (podSelection == null) {
+                seekPodWinner(podWinner);
+            }
+            selectPodWinner(podWinner);
             return true;
         }
         while (!(isInTie() && drawFromTie())) {
@@ -275,6 +312,9 @@ public final class MatchCursor {
             cursors.findHighest(tiedCursorIndexes);
         }
         startTie();
+    }
+
+    private void selectPodWinner(PodWinner winner) {
         campaign.wrap(index.getWords(winner.campaignIndex()));
         campaignIndex = winner.campaignIndex();
         creativeIndex = winner.creativeIndex();

@@ -200,20 +200,38 @@ final class Pods {
         if (!isInPod(impressionIndex) || !(campaign.getMarkup(creativeIndex) instanceof VideoClass video)) {
             return;
         }
-        lastReservingIndex = Math.max(lastReservingIndex, impressionIndex);
-        int podIndex = podIndexes[impressionIndex];
-        Pod pod = pods[podIndex];
-        int ownSeconds = longestReservedSeconds[impressionIndex];
-        if (isDynamic[impressionIndex] && video.getPodSeconds() > ownSeconds) {
-            pod.reservedAdCount += ownSeconds == 0 ? 1 : 0;
-            pod.reservedSeconds += video.getPodSeconds() - ownSeconds;
-            longestReservedSeconds[impressionIndex] = video.getPodSeconds();
-        }
+        reserveDuration(impressionIndex, video.getPodSeconds());
         for (int index = campaign.getPodKeyCount(creativeIndex) - 1; index >= 0; index--) {
-            long key = campaign.getPodKey(creativeIndex, index);
-            if (pod.deduplicates(key) && reservedKeys.add(qualifyKey(podIndex, key))) {
-                keyOwners.add(impressionIndex);
-            }
+            reserveKey(impressionIndex, campaign.getPodKey(creativeIndex, index));
+        }
+    }
+
+    /** Returns false, and reserves nothing, if the video conflicts with another slot. The impression must be in a pod. */
+    boolean tryReserveVideo(int impressionIndex, int podSeconds, long[] keys) {
+        if (findCapacityViolation(impressionIndex, podSeconds) != null
+                || Arrays.stream(keys).anyMatch(key -> isDuplicate(impressionIndex, key))) {
+            return false;
+        }
+        reserveDuration(impressionIndex, podSeconds);
+        Arrays.stream(keys).forEach(key -> reserveKey(impressionIndex, key));
+        return true;
+    }
+
+    private void reserveDuration(int impressionIndex, int podSeconds) {
+        lastReservingIndex = Math.max(lastReservingIndex, impressionIndex);
+        Pod pod = pods[podIndexes[impressionIndex]];
+        int ownSeconds = longestReservedSeconds[impressionIndex];
+        if (isDynamic[impressionIndex] && podSeconds > ownSeconds) {
+            pod.reservedAdCount += ownSeconds == 0 ? 1 : 0;
+            pod.reservedSeconds += podSeconds - ownSeconds;
+            longestReservedSeconds[impressionIndex] = podSeconds;
+        }
+    }
+
+    private void reserveKey(int impressionIndex, long key) {
+        int podIndex = podIndexes[impressionIndex];
+        if (pods[podIndex].deduplicates(key) && reservedKeys.add(qualifyKey(podIndex, key))) {
+            keyOwners.add(impressionIndex);
         }
     }
 

@@ -36,10 +36,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bidder with the production index and a pricer. Campaign i bids 3000 - i, and at most 5000. */
 class PricingTest implements PricerExecutor, BidPricer {
@@ -151,6 +154,48 @@ class PricingTest implements PricerExecutor, BidPricer {
                 .first()
                 .extracting(Candidate::getTerms)
                 .isEqualTo(new Candidate.Terms("c0", "acme", "v0", "", 3000, 1, 5000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'poddedupe': [3]", "'poddedupe': [3], 'poddur': 45", "'poddedupe': [3], 'maxseq': 3"})
+    void podSlotsGetTheBestCampaignsThatThePricerKeeps(String rules) {
+        priceSetter = candidate -> candidate.setPriceMicros(
+                Set.of("c3", "c4").contains(candidate.getTerms().campaignId()) ? 1000 : Candidate.DECLINED);
+
+        assertThat(runPod(3, rules)).containsExactly(List.of("3 at 1000"), List.of("4 at 1000"));
+    }
+
+    @Test
+    void podRulesHoldForEveryCombinationOfRepricedCandidates() {
+        priceSetter = candidate -> candidate.setPriceMicros(4000 - candidate.getPriceMicros());
+
+        assertThat(runPod(3, "'poddedupe': [3], 'poddur': 30"))
+                .containsExactly(
+                        List.of("15 at 1015", "13 at 1013", "12 at 1012"),
+                        List.of("14 at 1014", "11 at 1011", "10 at 1010", "9 at 1009"));
+    }
+
+    @Test
+    void podWithMoreSlotsThanCandidatesPerSlotIsFilledAsWithoutAPricer() {
+        assertThat(runPod(CAMPAIGN_COUNT, "'poddedupe': [3]"))
+                .isEqualTo(IntStream.range(0, CAMPAIGN_COUNT)
+                        .mapToObj(index -> List.of(index + " at " + (3000 - index)))
+                        .toList());
+        assertThat(auctions.getFirst().impressions())
+                .allSatisfy(impression -> assertThat(impression.candidates())
+                        .hasSize(16)
+                        .map(candidate -> -candidate.getPriceMicros())
+                        .isSorted());
+    }
+
+    /** Returns the candidates of each slot that got an offer. */
+    private List<List<String>> runPod(int slotCount, String rules) {
+        String video = "'video': {'podid': 1, %s}".formatted(rules);
+        String slots = IntStream.rangeClosed(2, slotCount)
+                .mapToObj(id -> "}, {'id': '%d', %s".formatted(id, video))
+                .collect(Collectors.joining("", video, ""));
+        return ((Offers) runAuction(slots))
+                .offers().stream().map(PricingTest::formatCandidates).toList();
     }
 
     @Test

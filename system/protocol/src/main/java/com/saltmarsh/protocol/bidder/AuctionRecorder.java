@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.bidder;
 
+import com.saltmarsh.auction.PodSelection;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignPart;
 import com.saltmarsh.campaign.Creative;
@@ -17,6 +18,7 @@ import com.saltmarsh.protocol.model.StoredBid;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class AuctionRecorder implements RequestMatcher {
     static final int MAX_CANDIDATE_COUNT = 16;
 
+    private static final Comparator<com.saltmarsh.pricing.Candidate> DESCENDING_PRICE =
+            Comparator.comparingLong(candidate -> -candidate.getPriceMicros());
+
     private record CampaignIds(String id, String advertiserId, List<String> creativeIds) {}
 
     private final RequestMatcher matcher;
@@ -34,6 +39,7 @@ final class AuctionRecorder implements RequestMatcher {
     private final List<Impression> impressions = new ArrayList<>();
     private final List<com.saltmarsh.pricing.Candidate> candidates = new ArrayList<>();
     private @Nullable BidRequest request;
+    private @Nullable PodSelection podSelection;
     private int impressionIndex;
 
     AuctionRecorder(RequestMatcher matcher) {
@@ -70,6 +76,9 @@ final class AuctionRecorder implements RequestMatcher {
         finishImpression(parsed);
         impressionIndex = newImpressionIndex;
         matcher.startMatch(parsed, newImpressionIndex, epochMillis);
+        if (newImpressionIndex == 0) {
+            podSelection = matcher.deferPodReservations();
+        }
     }
 
     @Override
@@ -100,9 +109,16 @@ final class AuctionRecorder implements RequestMatcher {
         return matcher.hasExhaustedMatch();
     }
 
+    /** Returns what enforces the rules of the pods of the request that was matched last, which the match has not. */
+    @Nullable
+    PodSelection getPodSelection() {
+        return podSelection;
+    }
+
     private void finishImpression(BidRequest parsed) {
         if (!candidates.isEmpty()) {
             com.saltmarsh.openrtb.Impression impression = parsed.impressions().get(impressionIndex);
+            candidates.sort(DESCENDING_PRICE);
             impressions.add(new Impression(
                     impression.id(),
                     impression.banner.width,

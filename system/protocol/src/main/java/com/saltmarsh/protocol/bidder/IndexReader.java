@@ -4,6 +4,7 @@ import com.saltmarsh.auction.CampaignIndex;
 import com.saltmarsh.auction.CampaignSearcher;
 import com.saltmarsh.auction.FilledImpression;
 import com.saltmarsh.auction.MatchCursor;
+import com.saltmarsh.auction.PodSelection;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.Impression;
@@ -83,6 +84,15 @@ public sealed class IndexReader implements RequestMatcher permits IndexMatcher {
         }
         cursor = searcher.match(impressionIndex);
         hasWinner = false;
+    }
+
+    @Override
+    public @Nullable PodSelection deferPodReservations() {
+        PodSelection selection = searcher.deferPodReservations(filledSlots);
+        if (selection != null) {
+            cursor = searcher.match(0);
+        }
+        return selection;
     }
 
     @Override

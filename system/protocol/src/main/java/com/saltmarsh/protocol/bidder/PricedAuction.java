@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.bidder;
 
+import com.saltmarsh.auction.PodSelection;
 import com.saltmarsh.pricing.Auction;
 import com.saltmarsh.pricing.BidPricer;
 import com.saltmarsh.protocol.Clock;
@@ -24,15 +25,17 @@ final class PricedAuction {
 
     final Ranking ranking;
 
-    /** Null if the pricer has nothing to do. Its impressions and candidates are in the order of {@link #ranking}. */
+    /** Null if the pricer has nothing to do. Its impressions are those of {@link #ranking}, with their candidates stably sorted by descending price. */
     final @Nullable Auction view;
 
     final long deadlineNanos;
+    private final @Nullable PodSelection podSelection;
     private PricingResult result = PricingResult.LATE;
 
-    PricedAuction(Ranking ranking, @Nullable Auction view, long deadlineNanos) {
+    PricedAuction(Ranking ranking, @Nullable Auction view, @Nullable PodSelection podSelection, long deadlineNanos) {
         this.ranking = ranking;
         this.view = view;
+        this.podSelection = podSelection;
         this.deadlineNanos = deadlineNanos;
     }
 
@@ -66,22 +69,43 @@ final class PricedAuction {
             if (candidates.removeIf(isPayable.negate())) {
                 reason = NoBidReason.BUDGET;
             }
-            if (!candidates.isEmpty()) {
-                candidates.sort(DESCENDING_PRICE);
-                // Each unfunded offer can take the last bid of one campaign on the later lists.
-                int count = Math.min(candidates.size(), candidateLimit + impressions.size());
-                impressions.add(new Ranking.Impression(
-                        impression.id(), List.copyOf(candidates.subList(0, count)), /* listsRunnersUp= */ true));
+            candidates.sort(DESCENDING_PRICE);
+            // The winners of a pod are reserved before any runner-up.
+            while (!candidates.isEmpty() && !tryReserve(impression, candidates.getFirst())) {
+                candidates.removeFirst();
             }
+            if (!candidates.isEmpty()) {
+                impressions.add(new Ranking.Impression(impression.id(), candidates, /* listsRunnersUp= */ true));
+            }
+        }
+        for (int index = 0; index < impressions.size(); index++) {
+            // Each unfunded offer can take the last bid of one campaign on the later lists.
+            impressions.set(index, selectRunnersUp(impressions.get(index), candidateLimit + index));
         }
         return new Ranking(ranking.requestId(), ranking.tmaxMillis(), impressions, reason, null);
     }
 
+    private Ranking.Impression selectRunnersUp(Ranking.Impression impression, int candidateLimit) {
+        List<Candidate> candidates = new ArrayList<>(candidateLimit);
+        for (Candidate candidate : impression.candidates()) {
+            if (candidates.size() < candidateLimit && tryReserve(impression, candidate)) {
+                candidates.add(candidate);
+            }
+        }
+        return new Ranking.Impression(impression.id(), candidates, /* listsRunnersUp= */ true);
+    }
+
+    private boolean tryReserve(Ranking.Impression impression, Candidate candidate) {
+        return podSelection == null || podSelection.tryReserve(impression.id(), candidate.campaignIndex());
+    }
+
     private static List<Candidate> readPrices(
             Ranking.Impression impression, com.saltmarsh.pricing.Impression prices, BidderCounters counters) {
-        List<Candidate> candidates = new ArrayList<>(impression.candidates().size());
-        for (int index = 0; index < impression.candidates().size(); index++) {
-            Candidate candidate = impression.candidates().get(index);
+        List<Candidate> viewedCandidates = new ArrayList<>(impression.candidates());
+        viewedCandidates.sort(DESCENDING_PRICE);
+        List<Candidate> candidates = new ArrayList<>(viewedCandidates.size());
+        for (int index = 0; index < viewedCandidates.size(); index++) {
+            Candidate candidate = viewedCandidates.get(index);
             com.saltmarsh.pricing.Candidate priced = prices.candidates().get(index);
             // It is read once, because a thread that the pricer started may still write it.
             long priceMicros = priced.getPriceMicros();

@@ -43,7 +43,8 @@ final class PricingQueue {
 
     private final PricerExecutor executor;
     private final AuctionRecorder recorder;
-    private final Ranker ranker;
+    private final Ranker recordingRanker;
+    private final Ranker builtInRanker;
     private final Clock clock;
     private final BidderCounters counters;
     private final ArrayDeque<WaitingBatch> batches = new ArrayDeque<>();
@@ -61,7 +62,8 @@ final class PricingQueue {
             EventListener listener) {
         this.executor = executor;
         this.recorder = new AuctionRecorder(matcher);
-        this.ranker = new Ranker(recorder, listener);
+        this.recordingRanker = new Ranker(recorder, listener);
+        this.builtInRanker = new Ranker(matcher, listener);
         this.clock = clock;
         this.counters = counters;
     }
@@ -110,6 +112,7 @@ final class PricingQueue {
 
     private PricedAuction matchRequest(AuctionRequest request, AuctionBatch batch, AuctionDeadline deadline) {
         deadline.startRequest(request.timeoutNanos());
+        Ranker ranker = batch.usesPricer() ? recordingRanker : builtInRanker;
         Ranking ranking = deadline.isExpired()
                 ? Ranking.createNoBid(NoBidReason.TIMEOUT)
                 : ranker.rankRequest(
@@ -119,9 +122,13 @@ final class PricingQueue {
                         AuctionRecorder.MAX_CANDIDATE_COUNT,
                         batch.timeMillis(),
                         deadline::applyTmax);
-        boolean needsPricer = batch.usesPricer() && !ranking.impressions().isEmpty();
-        return new PricedAuction(
-                ranking, needsPricer ? recorder.createView(request.body()) : null, deadline.getExpiryNanos());
+        return batch.usesPricer() && !ranking.impressions().isEmpty()
+                ? new PricedAuction(
+                        ranking,
+                        recorder.createView(request.body()),
+                        recorder.getPodSelection(),
+                        deadline.getExpiryNanos())
+                : new PricedAuction(ranking, null, null, deadline.getExpiryNanos());
     }
 
     private void submitTasks() {

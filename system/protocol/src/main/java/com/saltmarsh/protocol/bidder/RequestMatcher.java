@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.bidder;
 
+import com.saltmarsh.auction.PodSelection;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.model.ByteRange;
@@ -33,6 +34,14 @@ public interface RequestMatcher {
 
     /** Starts the iteration of {@link #nextCandidate} for one impression. Impressions are matched in order, from 0. */
     void startMatch(BidRequest request, int impressionIndex, long epochMillis);
+
+    /**
+     * See {@link com.saltmarsh.auction.CampaignSearcher#deferPodReservations}. Must directly follow the {@link #startMatch}
+     * of impression 0.
+     */
+    default @Nullable PodSelection deferPodReservations() {
+        return null;
+    }
 
     /** Returns the next eligible campaign that can pay its price, in descending price. */
     @Nullable
