@@ -66,7 +66,7 @@ record RecordEntry(EntryType type, List<byte[]> compressedColumns) {
             return CampaignJson.format(campaign);
         }
         String text = campaign.toString()
-                .replaceFirst(", seat=[^]]*]$", "]")
+                .replaceFirst(", seat=.*]$", "]")
                 .replace(", exclusions=" + Exclusions.NONE, "")
                 .replace(", noticeUrls=%s, nativeAd=%s".formatted(NoticeUrls.NONE, NativeAd.NONE), "");
         for (Creative creative : campaign.creatives()) {
