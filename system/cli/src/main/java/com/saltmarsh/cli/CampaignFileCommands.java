@@ -33,13 +33,15 @@ final class CampaignFileCommands {
         @Option(
                 names = "--format",
                 paramLabel = "FORMAT",
-                description = "csv or ndjson. Default: ndjson for .ndjson, .jsonl and .json files, otherwise csv.")
+                description = "csv or ndjson. Default: ndjson for .ndjson, .jsonl and .json files, csv for .csv files, and otherwise csv, or ndjson for an export with --json.")
         private @Nullable Format format;
 
-        /** {@code --json} selects the format only on standard output, and without {@code --format}. Refuses a name of another format. */
+        /** {@code --json} selects the format unless {@code --format} or the file's extension does. Refuses a name of another format. */
         String selectExportFormat(String file) {
-            FileFormats.requireName(file, isCsv(file) ? "csv" : "ndjson");
-            return isCsv(file) && !(format == null && isJson && file.equals(STANDARD_STREAM)) ? "csv" : "ndjson";
+            boolean followsJsonOption = isJson && format == null && !file.toLowerCase(Locale.ROOT).matches(".*\\.csv(\\.gz)?");
+            String exportFormat = isCsv(file) && !followsJsonOption ? "csv" : "ndjson";
+            FileFormats.requireName(file, exportFormat);
+            return exportFormat;
         }
 
         boolean isCsv(String file) {

@@ -15,8 +15,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 class FileFormatsTest {
+    @ParameterizedTest
+    @CsvSource({
+        "bids, csv",
+        "--json bids, ndjson",
+        "--json /dev/stdout, ndjson",
+        "--json bids.CSV.gz, csv",
+        "--json --format=CSV bids, csv"
+    })
+    void jsonOptionSelectsFormatUnlessExtensionOrFormatOptionDoes(String arguments, String expectedFormat) {
+        String[] words = arguments.split(" ");
+
+        var command = CommandLine.populateCommand(new ReceiptsCommand.Export(), words);
+
+        assertThat(command.selectExportFormat(words[words.length - 1])).isEqualTo(expectedFormat);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "x.parquet, csv",
