@@ -13,10 +13,17 @@ That copy can be later than a report, and is not used after a prune of receipts 
 So the gateways also store each campaign's presumed total, before any spend report shows it, and a restore adds what the receipts lack as an adjustment.
 A presumed bid that the log confirms [replaces its part](bug-restore-counts-presumed-bid-twice.md).
 
-**What remains.** If no gateway stores the total within 250 ms, the report is sent anyway, because reports must stay current without any gateway.
-If the wallet's disks are lost before one does, no disk has that presumed spend. The same holds between a commit and the leader's copy, when no report has shown it yet. The original logs still charge every sent bid.
+**What remains.** With every gateway down, the replicas' disks are the only ones, so a report cannot be both current and safe from their loss.
 
-**Test.** `RestoreSettlementsTest`, in which `keepsPresumedSpendThatNoGatewayCouldStore` and `keepsPresumedSpendThatNoGatewayHasStoredYet` are expected to fail. On real processes, with a gateway killed under load and removed,
+| rule when no gateway has stored the total | failure |
+|---|---|
+| Report anyway after 250 ms | A slow gateway and a restore let `spent_micros` fall |
+| Refuse the report | The loss of one node breaks P4 in the default cluster, which has one gateway: a test paused it for 13 s, the lease closed in 1.4 s, and reports were refused for 12 s |
+| Refuse it only while some gateway has an open lease (chosen) | `spent_micros` can fall if every gateway fails, and the wallet is restored before one has returned. It falls only by offers that were never sent, because the logs charge every sent bid |
+
+P4 covers the loss of one node, and already excludes a restore.
+
+**Test.** `RestoreSettlementsTest`. On real processes, with a gateway killed under load and removed,
 spend, receipts and daily rows were equal after each of two restores, under both durabilities.
 
 **Cost.** Each change of the leases sends all unpruned recovered receipts to three gateways again. A replica's first report after a change of presumed spend waits for one sync.

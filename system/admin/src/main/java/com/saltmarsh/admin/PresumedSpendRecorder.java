@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerView;
 import com.saltmarsh.receipt.finance.RecordedPresumedSpend;
@@ -37,10 +38,20 @@ final class PresumedSpendRecorder {
         return copier.copyTable(RecordedPresumedSpend.createTable(ledger), ledger) == TableCopier.Result.STORED;
     }
 
-    /** Waits for one attempt to copy the local ledger's presumed spend, and returns the campaign indexes whose amount no gateway is known to have. */
+    /**
+     * Waits for one attempt to copy the local ledger's presumed spend, and returns the campaign indexes whose reports must
+     * wait for a copy. Those are none while no gateway has an open lease, because P4 must survive the loss of the only one.
+     */
     Set<Integer> awaitCopy() {
         startCopyIfNeeded().join();
-        return listUnstoredIndexes();
+        Set<Integer> indexes = listUnstoredIndexes();
+        return indexes.isEmpty() || ledgerClient.readLocalLedger(PresumedSpendRecorder::hasOpenLease)
+                ? indexes
+                : Set.of();
+    }
+
+    private static boolean hasOpenLease(LedgerView ledger) {
+        return ledger.getLeaseTable().getLeases().stream().anyMatch(CellLease::isOpen);
     }
 
     private synchronized Set<Integer> listUnstoredIndexes() {

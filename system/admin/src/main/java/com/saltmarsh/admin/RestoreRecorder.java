@@ -41,7 +41,7 @@ public interface RestoreRecorder {
     /** Blocks until the gateways have the current lists of gateways and settled leases. */
     void recordLeases() throws InterruptedException;
 
-    /** Blocks briefly until a gateway has the presumed spend of this replica's ledger, and returns the indexes of the campaigns for which none has. */
+    /** Blocks briefly until a gateway has the presumed spend of this replica's ledger, and returns the indexes of the campaigns whose reports must wait for that. */
     Set<Integer> recordPresumedSpend();
 
     /** Returns whether a gateway has the closed days of this replica's ledger. */

@@ -120,6 +120,18 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
     }
 
     @Test
+    void keepsReportCurrentAfterLastGatewayIsFenced() throws Exception {
+        gateway.close();
+        backup.close();
+        wallet.applyCommand(new LeaderCommand.FenceLease(
+                wallet.readLedger(ledger -> ledger.getLeaseTable().getLastId()).join()));
+        recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
+
+        assertSpend(17_000, 1000);
+        assertThat(admin.sendGet("/v1/spend").getBody()).contains("\"presumed_micros\":1000");
+    }
+
+    @Test
     void keepsPresumedSpendThatWasPrunedAfterBackup() throws Exception {
         recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
         sendPrune("before=" + getBidTime(1000), 200);

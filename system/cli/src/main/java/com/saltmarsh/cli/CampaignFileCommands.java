@@ -33,12 +33,14 @@ final class CampaignFileCommands {
         @Option(
                 names = "--format",
                 paramLabel = "FORMAT",
-                description = "csv or ndjson. Default: ndjson for .ndjson, .jsonl and .json files, csv for .csv files, and otherwise csv, or ndjson for an export with --json.")
+                description =
+                        "csv or ndjson. Default: ndjson for .ndjson, .jsonl and .json files, csv for .csv files, and otherwise csv, or ndjson for an export with --json.")
         private @Nullable Format format;
 
         /** {@code --json} selects the format unless {@code --format} or the file's extension does. Refuses a name of another format. */
         String selectExportFormat(String file) {
-            boolean followsJsonOption = isJson && format == null && !file.toLowerCase(Locale.ROOT).matches(".*\\.csv(\\.gz)?");
+            boolean followsJsonOption =
+                    isJson && format == null && !file.toLowerCase(Locale.ROOT).matches(".*\\.csv(\\.gz)?");
             String exportFormat = isCsv(file) && !followsJsonOption ? "csv" : "ndjson";
             FileFormats.requireName(file, exportFormat);
             return exportFormat;
