@@ -127,7 +127,10 @@ class RestoreSettlementsTest extends ReceiptApiFixture {
                 wallet.readLedger(ledger -> ledger.getLeaseTable().getLastId()).join()));
         recoverStream(List.of(recoverReceipt(Kind.PRESUMED, 16)));
 
-        assertSpend(17_000, 1000);
+        assertThat(admin.getJson("/v1/campaigns/sale/spend")
+                        .path("spent_micros")
+                        .asLong())
+                .isEqualTo(17_000);
         assertThat(admin.sendGet("/v1/spend").getBody()).contains("\"presumed_micros\":1000");
     }
 
