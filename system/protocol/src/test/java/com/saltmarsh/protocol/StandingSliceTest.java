@@ -224,7 +224,7 @@ class StandingSliceTest {
                 0,
                 List.of(),
                 List.of(),
-                /* adoptableCount= */ 1);
+                /* adoptableCount= */ 1, 0);
     }
 
     private Accounts getAccounts() {

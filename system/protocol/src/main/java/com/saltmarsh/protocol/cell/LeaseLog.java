@@ -35,6 +35,10 @@ final class LeaseLog {
         return Math.max(ledgerClock.getEpochMillis(), lastReceiptMillis);
     }
 
+    long getLastReceiptMillis() {
+        return lastReceiptMillis;
+    }
+
     LedgerClock getLedgerClock() {
         return ledgerClock;
     }

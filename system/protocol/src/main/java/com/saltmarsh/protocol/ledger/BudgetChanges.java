@@ -44,12 +44,15 @@ final class BudgetChanges {
 
     /** Sets the budget of the campaign's new {@code version}. */
     void requestBudget(int index, long requestedMicros, long version) {
-        if (requestedMicros >= accounts.get(index, Field.BUDGET)) {
+        // Nobody has been promised money above the ceiling.
+        long ceilingMicros = accounts.getCeilingMicros(index);
+        if (requestedMicros >= ceilingMicros) {
             accounts.set(index, Field.BUDGET, requestedMicros);
             removeUndoRecords(index, Long.MAX_VALUE);
         } else if (!isDecreasePending(index)) {
             previousBudgets.set(VALUES_PER_CAMPAIGN * index, accounts.get(index, Field.BUDGET));
             setLog(index, getLog(index).startDecrease(version));
+            accounts.set(index, Field.BUDGET, ceilingMicros);
         }
         accounts.set(index, Field.REQUESTED_BUDGET, requestedMicros);
     }
@@ -75,8 +78,8 @@ final class BudgetChanges {
     void lowerBudget(int index, long maxDecreaseMicros, long timeMillis, int formatVersion) {
         long pendingMicros = accounts.getPendingDecreaseMicros(index);
         long decreaseMicros = Math.min(maxDecreaseMicros, Math.min(pendingMicros, accounts.getAvailableMicros(index)));
-        accounts.add(index, Field.BUDGET, -decreaseMicros);
-        if (decreaseMicros == pendingMicros) {
+        accounts.lowerCeiling(index, decreaseMicros);
+        if (!isDecreasePending(index)) {
             removeUndoRecords(index, Long.MAX_VALUE);
         } else if (formatVersion >= 3) {
             refusePassedBudgets(index, timeMillis);
@@ -118,7 +121,7 @@ final class BudgetChanges {
     }
 
     private boolean isDecreasePending(int index) {
-        return accounts.getPendingDecreaseMicros(index) > 0;
+        return accounts.get(index, Field.BUDGET) > accounts.get(index, Field.REQUESTED_BUDGET);
     }
 
     private boolean isFullySpent(int index) {

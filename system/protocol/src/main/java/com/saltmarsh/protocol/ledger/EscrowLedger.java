@@ -58,7 +58,7 @@ final class EscrowLedger {
         recoveryRules = new RecoveryRules(leases, escrow, listener);
         pruneRules = new PruneRules(snapshot.prunedReceipts(), recoveredReceipts);
         lateReceiptRules = new LateReceiptRules(campaigns, leases, pruneRules, recoveredReceipts, adjustmentIds);
-        timeRules = new TimeRules(snapshot.time(), leases);
+        timeRules = new TimeRules(snapshot.time(), leases, campaigns);
         legacyTimeRules = new LegacyTimeRules(snapshot.maxAsOfMillis());
     }
 
@@ -76,6 +76,7 @@ final class EscrowLedger {
     CommandResult applyReport(LeaderCommand.ApplyReport command, int formatVersion) {
         CellReport report = command.report();
         return applyToLease(report.leaseId(), ANY_STATE, lease -> {
+            campaigns.getAccounts().getSchedules().startCharges(report.latestReceiptMillis(), campaigns.size());
             Supplier<CommandResult> rule = () -> reportRules.applyReport(lease, report, command.refills());
             return formatVersion >= 4
                     ? timeRules.applyReport(lease, report.progress(), rule)
@@ -230,6 +231,7 @@ final class EscrowLedger {
             }
         }
         long budgetMicros = campaigns.getBudgetInForceMicros(campaignIndex);
+        PacingStatus pacing = accounts.getPacingStatus(campaignIndex, 0);
         return new SpendReport(
                 campaigns.getDefinition(campaignIndex).id(),
                 budgetMicros,
@@ -239,7 +241,7 @@ final class EscrowLedger {
                 accounts.getUnleasedMicros(campaignIndex) + (budgetMicros - accounts.get(campaignIndex, Field.BUDGET)),
                 accounts.get(campaignIndex, Field.PRESUMED),
                 asOfMillis,
-                isOverdue);
+                isOverdue, pacing.todaySpentMicros(), pacing.expectedSpentMicros());
     }
 
     /** Returns whether every cell that could bid has the latest definition. */

@@ -116,6 +116,8 @@ final class RestoreRules {
         }
         mergeRecordedChanges(changes, command.campaigns(), command.formerAdvertisers(), formatVersion);
         Accounts accounts = campaigns.getAccounts();
+        // The command has no times of the spend that the backup lacks, so all of it counts against today.
+        accounts.getSchedules().startRecoveryCharges(command.campaigns().timeMillis(), campaigns.size());
         for (int index = 0; index < campaigns.size(); index++) {
             // A negative adjustment lacks the spend that it offsets if the operator has accepted missing receipts.
             long addedPresumedMicros = Math.max(

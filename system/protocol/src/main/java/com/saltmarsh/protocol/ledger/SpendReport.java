@@ -1,9 +1,11 @@
 package com.saltmarsh.protocol.ledger;
 
+import java.util.OptionalLong;
 /**
  * The balance of one campaign. {@code spentMicros} includes every bid sent before {@code asOfMillis}.
  *
  * @param isOverdue the report is stale whatever the wall clock says
+ * @param todaySpentMicros see {@link PacingStatus}, also for {@code expectedSpentMicros}
  */
 public record SpendReport(
         String campaignId,
@@ -14,7 +16,7 @@ public record SpendReport(
         long availableMicros,
         long presumedMicros,
         long asOfMillis,
-        boolean isOverdue) {
+        boolean isOverdue, long todaySpentMicros, OptionalLong expectedSpentMicros) {
     public static final long MAX_AGE_MILLIS = 2_000;
 
     public boolean isStale(long nowMillis) {

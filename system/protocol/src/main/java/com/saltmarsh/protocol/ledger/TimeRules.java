@@ -14,9 +14,11 @@ import java.util.function.Supplier;
  */
 final class TimeRules {
     private final LeaseTable leases;
+    private final CampaignTable campaigns;
     private LedgerTime time;
 
-    TimeRules(LedgerTime time, LeaseTable leases) {
+    TimeRules(LedgerTime time, LeaseTable leases, CampaignTable campaigns) {
+        this.campaigns = campaigns;
         this.time = time;
         this.leases = leases;
     }
@@ -30,6 +32,17 @@ final class TimeRules {
         return time.isKnown() ? Math.min(millis, time.millis()) : millis;
     }
 
+    /** Returns a time that precedes no receipt for which money is promised from now on. Only open leases get money. */
+    long getMinNewReceiptMillis() {
+        long millis = time.millis();
+        for (CellLease lease : leases.getLeases()) {
+            if (lease.isOpen()) {
+                millis = Math.min(millis, lease.getReceiptsUntilMillis());
+            }
+        }
+        return millis;
+    }
+
     /** Ignores a stamp that the leader appended before it had applied the latest correction. */
     CommandResult advanceTime(LedgerTime stamp) {
         if (stamp.correctionCount() == time.correctionCount() && stamp.millis() > time.millis()) {
@@ -37,6 +50,7 @@ final class TimeRules {
                 leases.getLeases().forEach(lease -> LegacyTimeRules.convertLeaseTimes(lease, stamp.millis()));
             }
             time = stamp;
+            campaigns.getAccounts().getSchedules().advanceTime(stamp.millis());
         }
         return new Applied();
     }
@@ -57,6 +71,7 @@ final class TimeRules {
                                     Instant.ofEpochMilli(time.millis()), Instant.ofEpochMilli(command.timeMillis())));
         }
         time = new LedgerTime(time.correctionCount() + 1, command.timeMillis());
+        campaigns.correctTime(command.timeMillis());
         for (CellLease lease : leases.getLeases()) {
             lease.progress = lease.progress.withTimes(0, 0);
             lease.minReceiptMillis = command.timeMillis();

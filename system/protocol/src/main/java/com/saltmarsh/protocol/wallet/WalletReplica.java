@@ -53,6 +53,7 @@ public final class WalletReplica implements ProtocolNode {
     private final NavigableMap<Long, Sample> samples = new TreeMap<>();
     private final GrantDelegate delegate;
     private int minDelegatedCellCount = MIN_DELEGATED_CELL_COUNT;
+    private Calendar calendar = Calendar.SYSTEM;
     private Ledger ledger;
     private @Nullable WalletLeader leader;
     private List<String> memberAddresses = List.of();
@@ -79,6 +80,11 @@ public final class WalletReplica implements ProtocolNode {
 
     public void setMinDelegatedCellCount(int cellCount) {
         minDelegatedCellCount = cellCount;
+    }
+
+    /** Applies from the next term that this replica leads. */
+    public void setCalendar(Calendar newCalendar) {
+        calendar = newCalendar;
     }
 
     public Timekeeper getTimekeeper() {
@@ -138,7 +144,7 @@ public final class WalletReplica implements ProtocolNode {
                 timeouts,
                 clock,
                 listener,
-                () -> minDelegatedCellCount);
+                () -> minDelegatedCellCount, calendar);
         connections.forEach(this::sendTokens);
         connections.forEach(leader::onConnected);
     }

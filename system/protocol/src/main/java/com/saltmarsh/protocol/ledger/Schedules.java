@@ -1,0 +1,287 @@
+package com.saltmarsh.protocol.ledger;
+
+import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.model.DailyRow;
+import com.saltmarsh.protocol.model.PagedList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.IntConsumer;
+
+/**
+ * The campaigns' schedules, and the days of their zones. A schedule gives a campaign a <em>ceiling</em> on the sum of its spent,
+ * leased, in-doubt and pooled money. The ceiling is computed when it is read, so neither time nor a new day costs any work for a
+ * campaign. It falls only when the leader has reserved the difference, as for a lower budget, so every promise stays funded.
+ * See journal/schedules.md and models/daily-budget.pml.
+ */
+public final class Schedules {
+    /** The stored state. {@code timeMillis} is the committed ledger time. */
+    public record Snapshot(List<Schedule> schedules, List<ZoneDay> zoneDays, SpendBaselines baselines, long timeMillis) {
+        static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), SpendBaselines.EMPTY, 0);
+    }
+
+    /**
+     * Money that recovery charges can pay for a later bid: the gateway dates an offer in flight, and a cell that is cut off bids
+     * until its lease expires. Such a bid follows the charge by less than this.
+     */
+    static final long RECOVERY_HORIZON_MILLIS = 60_000;
+
+    private final Accounts accounts;
+
+    /** Ends at the last campaign that has a schedule. */
+    private final PagedList<Schedule> schedules;
+
+    private final List<ZoneDay> zoneDays;
+    private final Map<String, Integer> zoneIndexes = new HashMap<>();
+    private SpendBaselines baselines;
+    private long timeMillis;
+
+    /** No receipt of the charges in progress is later. */
+    private long chargeMillis;
+
+    Schedules(Accounts accounts, Snapshot snapshot) {
+        this.accounts = accounts;
+        schedules = PagedList.copyOf(snapshot.schedules());
+        zoneDays = new ArrayList<>(snapshot.zoneDays());
+        zoneDays.forEach(day -> zoneIndexes.put(day.zoneName(), zoneIndexes.size()));
+        baselines = snapshot.baselines();
+        timeMillis = snapshot.timeMillis();
+    }
+
+    Snapshot captureSnapshot() {
+        return new Snapshot(PagedList.copyOf(schedules), List.copyOf(zoneDays), baselines, timeMillis);
+    }
+
+    /** Returns the latest day of every zone that a schedule has ever had. */
+    public List<ZoneDay> getZoneDays() {
+        return Collections.unmodifiableList(zoneDays);
+    }
+
+    boolean hasSchedule(int campaignIndex) {
+        return !getStoredSchedule(campaignIndex).isNone();
+    }
+
+    Schedule getStoredSchedule(int campaignIndex) {
+        return campaignIndex < schedules.size() ? schedules.get(campaignIndex) : Schedule.NONE;
+    }
+
+    /** Returns the schedule for the latest day of its zone. */
+    Schedule getSchedule(int campaignIndex) {
+        Schedule stored = getStoredSchedule(campaignIndex);
+        return stored.isNone()
+                ? stored
+                : stored.advanceToDay(getZoneDay(stored), getSpentMicros(campaignIndex), getInDoubtMicros(campaignIndex));
+    }
+
+    private ZoneDay getZoneDay(Schedule schedule) {
+        return zoneDays.get(schedule.zoneIndex());
+    }
+
+    private long getSpentMicros(int campaignIndex) {
+        return accounts.get(campaignIndex, Field.SPENT);
+    }
+
+    private long getInDoubtMicros(int campaignIndex) {
+        return accounts.get(campaignIndex, Field.IN_DOUBT);
+    }
+
+    /** Returns the most that the campaign's terms permit it to have spent. */
+    long getLimitMicros(int campaignIndex) {
+        Schedule schedule = getSchedule(campaignIndex);
+        return schedule.terms().isPaced()
+                ? schedule.getLimitMicros(
+                        getZoneDay(schedule), timeMillis, getSpentMicros(campaignIndex), getInDoubtMicros(campaignIndex))
+                : Long.MAX_VALUE;
+    }
+
+    /** Returns the ceiling, which the budget can lower further. */
+    long getCeilingMicros(int campaignIndex) {
+        Schedule stored = getStoredSchedule(campaignIndex);
+        return stored.terms().isPaced() ? Math.max(stored.boundMicros(), getLimitMicros(campaignIndex)) : Long.MAX_VALUE;
+    }
+
+    /** The leader must have reserved the money above {@code ceilingMicros}. */
+    void lowerCeiling(int campaignIndex, long ceilingMicros) {
+        Schedule stored = getStoredSchedule(campaignIndex);
+        if (ceilingMicros < stored.boundMicros()) {
+            schedules.set(campaignIndex, stored.withBoundMicros(ceilingMicros));
+        }
+    }
+
+    void advanceTime(long millis) {
+        timeMillis = millis;
+    }
+
+    /** Spreads each even campaign's remainder from the lower time. What is released stays released, and no day starts again. */
+    void correctTime(long millis, IntConsumer changeListener) {
+        for (int campaignIndex = 0; campaignIndex < schedules.size(); campaignIndex++) {
+            Schedule schedule = getSchedule(campaignIndex);
+            if (schedule.terms().isPaced()) {
+                restartSchedule(campaignIndex, schedule.terms(), schedule.zoneIndex(), millis);
+                accounts.emptyPool(campaignIndex);
+                changeListener.accept(campaignIndex);
+            }
+        }
+        timeMillis = millis;
+    }
+
+    /** Precedes the change of the campaign's budget, if any. {@code editMillis} counts only before the first committed time. */
+    void setTerms(int campaignIndex, ScheduleTerms.WithZone update, long editMillis) {
+        Schedule stored = getStoredSchedule(campaignIndex);
+        if (stored.isNone() && update.equals(ScheduleTerms.WithZone.DEFAULT)) {
+            return;
+        }
+        int zoneIndex = zoneIndexes.computeIfAbsent(update.zoneName(), name -> {
+            zoneDays.add(new ZoneDay(name, 0, 0, 0));
+            return zoneDays.size() - 1;
+        });
+        if (zoneIndex != stored.zoneIndex() || !update.terms().equals(stored.terms())) {
+            restartSchedule(campaignIndex, update.terms(), zoneIndex, timeMillis == 0 ? editMillis : timeMillis);
+        }
+    }
+
+    private void restartSchedule(int campaignIndex, ScheduleTerms terms, int zoneIndex, long startMillis) {
+        long spentMicros = getSpentMicros(campaignIndex);
+        long inDoubtMicros = getInDoubtMicros(campaignIndex);
+        Schedule previous = getSchedule(campaignIndex);
+        ZoneDay zoneDay = zoneDays.get(zoneIndex);
+        SpendDay day = previous.day();
+        if (day.isKnown()) {
+            day = day.extendThrough(getZoneDay(previous));
+        } else if (zoneDay.isKnown()) {
+            day = baselines.createFirstDay(campaignIndex, spentMicros, zoneDay);
+        }
+        EvenRelease even = EvenRelease.NONE;
+        if (terms.isEven() && (day.isKnown() || !terms.hasDailyBudget())) {
+            even = EvenRelease.createRelease(
+                    terms,
+                    day,
+                    terms.hasDailyBudget() ? Math.max(startMillis, zoneDay.startMillis()) : startMillis,
+                    spentMicros,
+                    inDoubtMicros,
+                    previous.even().getReleasedMicros(timeMillis, spentMicros + inDoubtMicros));
+        }
+        var schedule = new Schedule(terms, zoneIndex, accounts.getCeilingMicros(campaignIndex), day, even);
+        while (schedules.size() <= campaignIndex) {
+            schedules.add(Schedule.NONE);
+        }
+        schedules.set(campaignIndex, schedule);
+    }
+
+    /**
+     * Starts each of {@code days} that follows its zone's latest day.
+     *
+     * @param minReceiptMillis money that is promised from now on pays for no receipt before this time
+     */
+    void startDays(List<ZoneDay> days, long minReceiptMillis, IntConsumer changeListener) {
+        boolean hasFirstDay = false;
+        for (ZoneDay day : days) {
+            Integer zoneIndex = zoneIndexes.get(day.zoneName());
+            if (zoneIndex != null
+                    && day.startMillis() >= zoneDays.get(zoneIndex).endMillis()
+                    && day.startMillis() <= minReceiptMillis) {
+                hasFirstDay |= !zoneDays.get(zoneIndex).isKnown();
+                zoneDays.set(zoneIndex, new ZoneDay(day.zoneName(), day.startMillis(), day.endMillis(), timeMillis));
+            }
+        }
+        for (int campaignIndex = 0; hasFirstDay && campaignIndex < schedules.size(); campaignIndex++) {
+            Schedule stored = schedules.get(campaignIndex);
+            if (!stored.isNone() && !stored.day().isKnown() && getZoneDay(stored).isKnown()) {
+                restartSchedule(campaignIndex, stored.terms(), stored.zoneIndex(), timeMillis);
+                changeListener.accept(campaignIndex);
+            }
+        }
+    }
+
+    /** Precedes charges whose receipts are dated {@code latestReceiptMillis} or earlier. */
+    void startCharges(long latestReceiptMillis, int campaignCount) {
+        chargeMillis = latestReceiptMillis;
+        baselines = baselines.advanceTo(latestReceiptMillis, campaignCount, this::getSpentMicros);
+    }
+
+    /** Precedes a charge that recovery makes for an offer of {@code offerMillis}, or for unknown offers if that is 0. */
+    void startRecoveryCharges(long offerMillis, int campaignCount) {
+        if (timeMillis != 0) {
+            startCharges(Math.max(timeMillis, offerMillis) + RECOVERY_HORIZON_MILLIS, campaignCount);
+        }
+    }
+
+    /** Precedes each change of the spent or in-doubt money of a campaign that {@link #hasSchedule}. */
+    @SuppressWarnings("ReferenceEquality") // Most charges change nothing, and then allocate nothing.
+    void recordUse(int campaignIndex, long spentDeltaMicros, long inDoubtDeltaMicros) {
+        Schedule schedule = getSchedule(campaignIndex);
+        SpendDay day = spentDeltaMicros == 0
+                ? schedule.day()
+                : schedule.day().recordCharge(getZoneDay(schedule), spentDeltaMicros, chargeMillis);
+        EvenRelease even = schedule.even();
+        if (!even.isNone()) {
+            long spentMicros = getSpentMicros(campaignIndex);
+            long lineMicros = even.getLineMicros(timeMillis);
+            long releasedMicros = Math.max(
+                    spentMicros + spentDeltaMicros,
+                    even.getReleasedMicros(timeMillis, spentMicros + getInDoubtMicros(campaignIndex)));
+            // Money that leaves doubt lowers the cap, which must not take back a release.
+            if (releasedMicros != lineMicros || inDoubtDeltaMicros < 0) {
+                even = even.moveAnchor(timeMillis, releasedMicros);
+            }
+        }
+        if (day != schedule.day() || even != schedule.even()) {
+            schedule = schedule.withState(day, even);
+        }
+        if (schedule != schedules.get(campaignIndex)) {
+            schedules.set(campaignIndex, schedule);
+        }
+    }
+
+    long getReleaseMicros(int campaignIndex, long durationMillis) {
+        EvenRelease even = getSchedule(campaignIndex).even();
+        return even.isNone() ? 0 : even.getLineMicros(timeMillis + durationMillis) - even.getLineMicros(timeMillis);
+    }
+
+    /** Returns when the ceiling reaches {@code ceilingMicros}, unless money is used first; {@link Long#MAX_VALUE} if it does not. */
+    long findCeilingMillis(int campaignIndex, long ceilingMicros) {
+        if (ceilingMicros <= getLimitMicros(campaignIndex)) {
+            return timeMillis;
+        }
+        Schedule schedule = getSchedule(campaignIndex);
+        ZoneDay zoneDay = getZoneDay(schedule);
+        if (ceilingMicros > schedule.getDailyLimitMicros(zoneDay, timeMillis)) {
+            return timeMillis < zoneDay.startMillis()
+                    ? zoneDay.startMillis()
+                    : schedule.day().getNextStartMillis(zoneDay);
+        }
+        EvenRelease even = schedule.even();
+        return ceilingMicros > even.getCapMicros(getSpentMicros(campaignIndex) + getInDoubtMicros(campaignIndex))
+                ? Long.MAX_VALUE
+                : even.findLineMillis(ceilingMicros);
+    }
+
+    PacingStatus getStatus(int campaignIndex, long priceMicros) {
+        Schedule schedule = getSchedule(campaignIndex);
+        long spentMicros = getSpentMicros(campaignIndex);
+        long budgetMicros = accounts.get(campaignIndex, Field.REQUESTED_BUDGET);
+        long baseMicros = schedule.day().isKnown()
+                ? schedule.day().baseMicros()
+                : baselines.getSpentBefore(campaignIndex, spentMicros, DailyRow.toEpochDay(timeMillis) * DailyRow.DAY_MILLIS);
+        OptionalLong expectedMicros = schedule.terms().isEven()
+                ? OptionalLong.of(
+                        schedule.even().isNone()
+                                ? spentMicros
+                                : Math.min(budgetMicros, schedule.even().getExpectedMicros(timeMillis)))
+                : OptionalLong.empty();
+        long requiredMicros = spentMicros + getInDoubtMicros(campaignIndex) + priceMicros;
+        if (requiredMicros > budgetMicros || requiredMicros <= getLimitMicros(campaignIndex)) {
+            return new PacingStatus(spentMicros - baseMicros, expectedMicros, PacingStatus.Limit.NONE, timeMillis);
+        }
+        return new PacingStatus(
+                spentMicros - baseMicros,
+                expectedMicros,
+                requiredMicros > schedule.getDailyLimitMicros(getZoneDay(schedule), timeMillis)
+                        ? PacingStatus.Limit.DAILY_BUDGET_REACHED
+                        : PacingStatus.Limit.PACED,
+                findCeilingMillis(campaignIndex, requiredMicros));
+    }
+}
