@@ -224,7 +224,8 @@ class StandingSliceTest {
                 0,
                 List.of(),
                 List.of(),
-                /* adoptableCount= */ 1, 0);
+                /* adoptableCount= */ 1,
+                0);
     }
 
     private Accounts getAccounts() {

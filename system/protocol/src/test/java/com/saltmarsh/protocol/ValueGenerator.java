@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AuditEntry;
 import com.saltmarsh.protocol.ledger.AuditLog;
 import com.saltmarsh.protocol.ledger.Holdings;
+import com.saltmarsh.protocol.ledger.Schedules;
 import com.saltmarsh.protocol.message.AuctionReply;
 import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.model.Amounts;
@@ -34,7 +35,8 @@ final class ValueGenerator {
 
     public record DeltaContent(List<CatalogEntry> entries, int ledgerVersion) {}
 
-    public record AccountColumns(LongColumn values, LongColumn allowances, LongColumn standingSlices) {}
+    public record AccountColumns(
+            LongColumn values, LongColumn allowances, LongColumn standingSlices, Schedules.Snapshot schedules) {}
 
     public record HoldingFields(
             LongColumn differences, boolean isIndexedByCampaign, int adoptedCount, long highSum, long lowSum) {}
@@ -104,7 +106,7 @@ final class ValueGenerator {
                         .encode((HoldingFields) createValue(HoldingFields.class, seed))));
             case "Accounts" ->
                 Accounts.read(new WireReader(Codecs.deriveCodec(AccountColumns.class)
-                        .encode(new AccountColumns(createColumn(random), createColumn(random), createColumn(random)))));
+                        .encode((AccountColumns) createValue(AccountColumns.class, seed))));
             case "Catalog" -> {
                 var catalog = new Catalog();
                 for (int revision = 1; revision <= 3; revision++) {

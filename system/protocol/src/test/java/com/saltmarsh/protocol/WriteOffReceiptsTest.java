@@ -141,7 +141,8 @@ class WriteOffReceiptsTest {
                 List.of(),
                 List.of(new SuccessorRequest(
                         predecessorId, List.of(firstWitness.getId(), secondWitness.getId()), /* isIdle= */ false)),
-                0, 0);
+                0,
+                0);
         applyCommand(new LeaderCommand.ApplyReport(report, WalletFixture.createAmounts(SLICE_MICROS)));
         return ledger.getLeaseTable().findOpenStream(gateway.lease.findSuccessorId(predecessorId));
     }

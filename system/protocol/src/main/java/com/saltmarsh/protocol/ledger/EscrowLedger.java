@@ -241,7 +241,9 @@ final class EscrowLedger {
                 accounts.getUnleasedMicros(campaignIndex) + (budgetMicros - accounts.get(campaignIndex, Field.BUDGET)),
                 accounts.get(campaignIndex, Field.PRESUMED),
                 asOfMillis,
-                isOverdue, pacing.todaySpentMicros(), pacing.expectedSpentMicros());
+                isOverdue,
+                pacing.todaySpentMicros(),
+                pacing.expectedSpentMicros());
     }
 
     /** Returns whether every cell that could bid has the latest definition. */

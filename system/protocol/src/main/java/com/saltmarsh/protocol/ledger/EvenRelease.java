@@ -13,7 +13,8 @@ import com.saltmarsh.protocol.model.DailyRow;
  */
 public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, long anchorMillis, long anchorMicros) {
     /** The state of a campaign that is not even, which has released everything. */
-    static final EvenRelease NONE = new EvenRelease(SpendLine.UNLIMITED, SpendLine.UNLIMITED, Long.MAX_VALUE, 0, Long.MAX_VALUE);
+    static final EvenRelease NONE =
+            new EvenRelease(SpendLine.UNLIMITED, SpendLine.UNLIMITED, Long.MAX_VALUE, 0, Long.MAX_VALUE);
 
     /** With a single price, the release would stop whenever that price is on its way to a cell or in an unreported bid. */
     private static final int MIN_BURST_PRICE_COUNT = 2;
@@ -25,12 +26,18 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
      * @param releasedMicros {@link Long#MAX_VALUE} if the campaign was not even
      */
     static EvenRelease createRelease(
-            ScheduleTerms terms, SpendDay spendDay, long timeMillis, long spentMicros, long inDoubtMicros, long releasedMicros) {
+            ScheduleTerms terms,
+            SpendDay spendDay,
+            long timeMillis,
+            long spentMicros,
+            long inDoubtMicros,
+            long releasedMicros) {
         long startMillis = Math.max(timeMillis, terms.startMillis());
         SpendLine flight = terms.endMillis() == Long.MAX_VALUE
                 ? SpendLine.UNLIMITED
                 : SpendLine.createForPeriod(startMillis, spentMicros, terms.endMillis(), terms.budgetMicros());
-        SpendLine day = terms.hasDailyBudget() ? createDayLine(terms, spendDay, startMillis, spentMicros) : SpendLine.UNLIMITED;
+        SpendLine day =
+                terms.hasDailyBudget() ? createDayLine(terms, spendDay, startMillis, spentMicros) : SpendLine.UNLIMITED;
         long burstMicros = computeBurstMicros(terms, flight, day.computeBurstMicros());
         long anchorMicros = releasedMicros == Long.MAX_VALUE
                 ? spentMicros + terms.maxPriceMicros()
@@ -44,7 +51,8 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
     }
 
     private static long computeBurstMicros(ScheduleTerms terms, SpendLine flight, long dayBurstMicros) {
-        return Math.max(MIN_BURST_PRICE_COUNT * terms.maxPriceMicros(), Math.min(flight.computeBurstMicros(), dayBurstMicros));
+        return Math.max(
+                MIN_BURST_PRICE_COUNT * terms.maxPriceMicros(), Math.min(flight.computeBurstMicros(), dayBurstMicros));
     }
 
     boolean isNone() {
@@ -103,7 +111,8 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
                         : spendDay.baseMicros() + terms.maxPriceMicros());
         return new EvenRelease(
                 flight,
-                createDayLine(terms, spendDay, Math.max(zoneDay.startMillis(), terms.startMillis()), spendDay.baseMicros()),
+                createDayLine(
+                        terms, spendDay, Math.max(zoneDay.startMillis(), terms.startMillis()), spendDay.baseMicros()),
                 nextBurstMicros,
                 Math.max(anchorMillis, timeMillis),
                 Math.max(initialMicros, getReleasedMicros(timeMillis, usedMicros)));

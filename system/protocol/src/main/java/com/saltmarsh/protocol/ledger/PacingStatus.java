@@ -10,7 +10,8 @@ import java.util.OptionalLong;
  * @param limit why the campaign cannot pay a price that its budget can
  * @param nextReleaseMillis when that limit ends; {@link Long#MAX_VALUE} if no time ends it
  */
-public record PacingStatus(long todaySpentMicros, OptionalLong expectedSpentMicros, Limit limit, long nextReleaseMillis) {
+public record PacingStatus(
+        long todaySpentMicros, OptionalLong expectedSpentMicros, Limit limit, long nextReleaseMillis) {
     /** What withholds a campaign's money. */
     public enum Limit {
         NONE,

@@ -24,7 +24,11 @@ public record Schedule(ScheduleTerms terms, int zoneIndex, long boundMicros, Spe
                 nextDay,
                 terms.hasDailyBudget() && !even.isNone()
                         ? even.startNextDay(
-                                terms, nextDay, zoneDay, spentMicros + inDoubtMicros, zoneDay.startMillis() > day.endMillis())
+                                terms,
+                                nextDay,
+                                zoneDay,
+                                spentMicros + inDoubtMicros,
+                                zoneDay.startMillis() > day.endMillis())
                         : even);
     }
 

@@ -19,7 +19,8 @@ import java.util.function.IntConsumer;
  */
 public final class Schedules {
     /** The stored state. {@code timeMillis} is the committed ledger time. */
-    public record Snapshot(List<Schedule> schedules, List<ZoneDay> zoneDays, SpendBaselines baselines, long timeMillis) {
+    public record Snapshot(
+            List<Schedule> schedules, List<ZoneDay> zoneDays, SpendBaselines baselines, long timeMillis) {
         static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), SpendBaselines.EMPTY, 0);
     }
 
@@ -73,7 +74,8 @@ public final class Schedules {
         Schedule stored = getStoredSchedule(campaignIndex);
         return stored.isNone()
                 ? stored
-                : stored.advanceToDay(getZoneDay(stored), getSpentMicros(campaignIndex), getInDoubtMicros(campaignIndex));
+                : stored.advanceToDay(
+                        getZoneDay(stored), getSpentMicros(campaignIndex), getInDoubtMicros(campaignIndex));
     }
 
     private ZoneDay getZoneDay(Schedule schedule) {
@@ -93,14 +95,19 @@ public final class Schedules {
         Schedule schedule = getSchedule(campaignIndex);
         return schedule.terms().isPaced()
                 ? schedule.getLimitMicros(
-                        getZoneDay(schedule), timeMillis, getSpentMicros(campaignIndex), getInDoubtMicros(campaignIndex))
+                        getZoneDay(schedule),
+                        timeMillis,
+                        getSpentMicros(campaignIndex),
+                        getInDoubtMicros(campaignIndex))
                 : Long.MAX_VALUE;
     }
 
     /** Returns the ceiling, which the budget can lower further. */
     long getCeilingMicros(int campaignIndex) {
         Schedule stored = getStoredSchedule(campaignIndex);
-        return stored.terms().isPaced() ? Math.max(stored.boundMicros(), getLimitMicros(campaignIndex)) : Long.MAX_VALUE;
+        return stored.terms().isPaced()
+                ? Math.max(stored.boundMicros(), getLimitMicros(campaignIndex))
+                : Long.MAX_VALUE;
     }
 
     /** The leader must have reserved the money above {@code ceilingMicros}. */
@@ -189,7 +196,9 @@ public final class Schedules {
         }
         for (int campaignIndex = 0; hasFirstDay && campaignIndex < schedules.size(); campaignIndex++) {
             Schedule stored = schedules.get(campaignIndex);
-            if (!stored.isNone() && !stored.day().isKnown() && getZoneDay(stored).isKnown()) {
+            if (!stored.isNone()
+                    && !stored.day().isKnown()
+                    && getZoneDay(stored).isKnown()) {
                 restartSchedule(campaignIndex, stored.terms(), stored.zoneIndex(), timeMillis);
                 changeListener.accept(campaignIndex);
             }
@@ -265,7 +274,8 @@ public final class Schedules {
         long budgetMicros = accounts.get(campaignIndex, Field.REQUESTED_BUDGET);
         long baseMicros = schedule.day().isKnown()
                 ? schedule.day().baseMicros()
-                : baselines.getSpentBefore(campaignIndex, spentMicros, DailyRow.toEpochDay(timeMillis) * DailyRow.DAY_MILLIS);
+                : baselines.getSpentBefore(
+                        campaignIndex, spentMicros, DailyRow.toEpochDay(timeMillis) * DailyRow.DAY_MILLIS);
         OptionalLong expectedMicros = schedule.terms().isEven()
                 ? OptionalLong.of(
                         schedule.even().isNone()

@@ -34,7 +34,8 @@ public record SpendBaselines(long latestReceiptMillis, List<Baseline> baselines)
             }
         }
         var baseline = new Baseline(latestReceiptMillis, column);
-        return new SpendBaselines(receiptMillis, baselines.isEmpty() ? List.of(baseline) : List.of(baseline, baselines.getFirst()));
+        return new SpendBaselines(
+                receiptMillis, baselines.isEmpty() ? List.of(baseline) : List.of(baseline, baselines.getFirst()));
     }
 
     /** Returns the part of a campaign's {@code spentMicros} that is known to precede {@code timeMillis}. */
@@ -52,6 +53,9 @@ public record SpendBaselines(long latestReceiptMillis, List<Baseline> baselines)
 
     SpendDay createFirstDay(int campaignIndex, long spentMicros, ZoneDay day) {
         return new SpendDay(day.endMillis(), getSpentBefore(campaignIndex, spentMicros, day.startMillis()), 0, 0)
-                .recordCharge(day, spentMicros - getSpentBefore(campaignIndex, spentMicros, day.endMillis()), latestReceiptMillis);
+                .recordCharge(
+                        day,
+                        spentMicros - getSpentBefore(campaignIndex, spentMicros, day.endMillis()),
+                        latestReceiptMillis);
     }
 }

@@ -36,7 +36,8 @@ public record SpendDay(long endMillis, long baseMicros, long carriedMicros, long
     SpendDay recordCharge(ZoneDay day, long micros, long latestMillis) {
         return !isKnown() || latestMillis < getNextStartMillis(day)
                 ? this
-                : new SpendDay(endMillis, baseMicros, carriedMicros + micros, Math.max(carriedUntilMillis, latestMillis));
+                : new SpendDay(
+                        endMillis, baseMicros, carriedMicros + micros, Math.max(carriedUntilMillis, latestMillis));
     }
 
     /** Precedes a change of zone, and keeps the whole of the former zone's {@code day} in this period. */

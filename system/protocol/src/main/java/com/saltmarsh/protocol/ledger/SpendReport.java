@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.ledger;
 
 import java.util.OptionalLong;
+
 /**
  * The balance of one campaign. {@code spentMicros} includes every bid sent before {@code asOfMillis}.
  *
@@ -16,7 +17,9 @@ public record SpendReport(
         long availableMicros,
         long presumedMicros,
         long asOfMillis,
-        boolean isOverdue, long todaySpentMicros, OptionalLong expectedSpentMicros) {
+        boolean isOverdue,
+        long todaySpentMicros,
+        OptionalLong expectedSpentMicros) {
     public static final long MAX_AGE_MILLIS = 2_000;
 
     public boolean isStale(long nowMillis) {

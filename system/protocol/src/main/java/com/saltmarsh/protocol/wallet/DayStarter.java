@@ -20,7 +20,8 @@ final class DayStarter {
     }
 
     void startDueDays() {
-        List<ZoneDay> zoneDays = ledger.getCampaigns().getAccounts().getSchedules().getZoneDays();
+        List<ZoneDay> zoneDays =
+                ledger.getCampaigns().getAccounts().getSchedules().getZoneDays();
         if (isUncommitted || zoneDays.isEmpty()) {
             return;
         }

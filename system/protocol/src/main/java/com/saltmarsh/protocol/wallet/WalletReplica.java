@@ -144,7 +144,8 @@ public final class WalletReplica implements ProtocolNode {
                 timeouts,
                 clock,
                 listener,
-                () -> minDelegatedCellCount, calendar);
+                () -> minDelegatedCellCount,
+                calendar);
         connections.forEach(this::sendTokens);
         connections.forEach(leader::onConnected);
     }
