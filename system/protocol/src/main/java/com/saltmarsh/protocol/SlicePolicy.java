@@ -34,6 +34,9 @@ public final class SlicePolicy {
     /** Half of P5's 5%. Recalling this share of a budget would only turn more bids into grants, which can be late. */
     private static final double TOLERATED_BUDGET_SHARE = 0.025;
 
+    /** Fewer cells count as this many for a renewal pool, so that the money outside it lasts until its withdrawal in a burst. */
+    private static final int MIN_POOL_CELL_COUNT = 8;
+
     private static final int MAX_RESERVE_FACTOR = 6;
     /** The factor of the grant reserve falls in inverse proportion to the number of cells, down to 1 at this number. */
     private static final int UNIT_RESERVE_CELL_COUNT = 128;
@@ -56,7 +59,7 @@ public final class SlicePolicy {
      * Returns the most unspent money that may be below the wallet. If all grants are in time, the wallet keeps {@code reserve}. If none is, it keeps one maximum price.
      *
      * @param leased the part of {@code remaining} that the cells hold
-     * @param reserve the larger of {@link #computeWalletPart} and {@link #computeGrantReserve}
+     * @param reserve see {@link #computeReserve}
      * @param lateShare the mean of the cells' shares of late grants
      */
     public static long computeCap(
@@ -69,6 +72,20 @@ public final class SlicePolicy {
         // Fractions of the last price cannot bid, so the wallet collects them before it leases all to one cell.
         boolean isCollected = leased == 0 || leased == remaining;
         return lateShare >= LAST_PRICE_LATE_SHARE && remaining >= price && isCollected ? remaining : 0;
+    }
+
+    /**
+     * Returns the money that the wallet keeps for grants. Grants even out the demand of several cells. A single cell spends
+     * the same money from its slice, where no stall of the wallet can delay it.
+     *
+     * @param grantReserve see {@link #computeGrantReserve}
+     */
+    public static long computeReserve(long remaining, long tolerated, long grantReserve, int cellCount, long price) {
+        return cellCount == 1
+                ? 0
+                : Math.max(
+                        computeWalletPart(remaining, tolerated, cellCount, price),
+                        Math.min(grantReserve, remaining - tolerated));
     }
 
     /**
@@ -132,7 +149,7 @@ public final class SlicePolicy {
      * renewal is not checked against the cap, and a grant cannot use a pool.
      */
     public static long computeRenewalPool(long cap, long leased, int cellCount, long maxPrice) {
-        return cap / 2 / Math.max(1, cellCount) >= computeFullSlice(maxPrice) && leased <= cap / 2 ? cap / 4 : 0;
+        return cap / 2 / Math.max(MIN_POOL_CELL_COUNT, cellCount) >= computeFullSlice(maxPrice) && leased <= cap / 2 ? cap / 4 : 0;
     }
 
     public static int computeCellStandingPrices(long limit, long price) {

@@ -33,13 +33,13 @@ final class CascadeDetector {
 
     /** Returns whether the offer with {@code candidates} continues a burst. */
     boolean detectBurst(List<Candidate> candidates, boolean isBidderFunded) {
-        if (isBidderFunded || candidates.getFirst().campaignIndex() != campaignIndex) {
+        if (candidates.getFirst().campaignIndex() != campaignIndex) {
             campaignIndex = candidates.getFirst().campaignIndex();
             offerCount = 0;
             markedCandidateCount = 0;
         }
         offerCount = Math.min(offerCount + 1, BURST_OFFER_COUNT);
-        if (offerCount < BURST_OFFER_COUNT) {
+        if (offerCount < BURST_OFFER_COUNT || isBidderFunded) {
             return false;
         }
         if (candidates.size() > markedCandidateCount || ticker.getRunningNanos() != markedNanos) {
@@ -51,10 +51,14 @@ final class CascadeDetector {
     }
 
     private void markRunnersUp(List<Candidate> candidates) {
+        CellAccount winner = selector.findCurrentAccount(candidates.getFirst());
         for (int index = 1; index < candidates.size(); index++) {
             CellAccount runnerUp = selector.findCurrentAccount(candidates.get(index));
             if (runnerUp == null) {
                 continue;
+            }
+            if (winner != null) {
+                wallet.prefetchSlice(runnerUp, winner);
             }
             if (runnerUp.heldMicros >= runnerUp.maxPriceMicros) {
                 runnerUp.expectBurst(ticker.getRunningNanos());

@@ -81,6 +81,12 @@ final class CellAccount {
         demandNanos = nowNanos;
     }
 
+    /** Raises the recent demand to that of {@code winner}, whose traffic this campaign is about to get. */
+    void inheritDemand(long nowNanos, CellAccount winner) {
+        addDemand(nowNanos, 0);
+        recentDemandMicros = Math.max(recentDemandMicros, winner.getRecentDemandMicros(nowNanos));
+    }
+
     /** Marks the runner-up of a burst, which takes that demand over. */
     void expectBurst(long nowNanos) {
         expectedBurstEndNanos = nowNanos + EXPECTED_BURST_TTL_NANOS;

@@ -106,13 +106,13 @@ class CellWalletTest {
         wallet.applyNotice(new BudgetNotice(createAmounts(10 * PRICE), new Amounts(), false).asUrgent());
         var recall = new BudgetNotice(createAmounts(PRICE), new Amounts(), false);
         wallet.applyNotice(recall);
-        assertThat(wallet.hasUrgentReturn()).isFalse();
+        assertThat(wallet.isReportUrgent()).isFalse();
 
         wallet.applyNotice(recall.asUrgent());
-        assertThat(wallet.hasUrgentReturn()).isTrue();
+        assertThat(wallet.isReportUrgent()).isTrue();
 
         wallet.takeRefillRequests(new Amounts());
-        assertThat(wallet.hasUrgentReturn()).isFalse();
+        assertThat(wallet.isReportUrgent()).isFalse();
     }
 
     @Test
