@@ -89,6 +89,17 @@ class SliceSimulationTest {
     }
 
     @Test
+    void singleCellFundsCascadeFromSlicesWhileWalletStalls() {
+        var config = new SliceConfig(2, GrantMode.MEMORY, 20_000, 3, 1, 3, 20_000, 200, 2000, NetworkProfile.STALLING);
+
+        SliceResult result = new SliceSimulation(SliceWorkload.CASCADE, config).runWorkload();
+
+        assertThat(result.exhaustedCount()).isPositive();
+        assertThat(result.violatingCampaigns()).as(result::formatReport).isEmpty();
+        assertThat(result.computeFundedPercent(FundingSource.ON_DEMAND)).isLessThan(2);
+    }
+
+    @Test
     void cascadeHasNoMissWhenResponsesKeepTheirOrder() {
         var config = new SliceConfig(1, GrantMode.MEMORY, 15_000, 5, 3, 12, 400, 2000, 5000, NetworkProfile.CONSTANT);
         SliceResult result = new SliceSimulation(SliceWorkload.CASCADE, config).runWorkload();
