@@ -149,7 +149,9 @@ public final class SlicePolicy {
      * renewal is not checked against the cap, and a grant cannot use a pool.
      */
     public static long computeRenewalPool(long cap, long leased, int cellCount, long maxPrice) {
-        return cap / 2 / Math.max(MIN_POOL_CELL_COUNT, cellCount) >= computeFullSlice(maxPrice) && leased <= cap / 2 ? cap / 4 : 0;
+        return cap / 2 / Math.max(MIN_POOL_CELL_COUNT, cellCount) >= computeFullSlice(maxPrice) && leased <= cap / 2
+                ? cap / 4
+                : 0;
     }
 
     public static int computeCellStandingPrices(long limit, long price) {

@@ -23,6 +23,9 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
 
     private static final int MAX_ON_DEMAND_PRICES = 120;
 
+    /** The wallet keeps one maximum price from a single cell, so this ratio to the bid price is the number of grants. */
+    private static final int GRANTED_PRICES = 30;
+
     /** So high that no campaign of the {@link SyntheticMarket} outbids the cascade. */
     private static final long MAX_ON_DEMAND_PRICE_MICROS = 20_000;
 
@@ -75,8 +78,9 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
 
         var onDemandTargeting = new Targeting(List.of(), List.of(), List.of("on-demand.example"), List.of(), List.of());
         for (int index = 0; index < ON_DEMAND_CAMPAIGN_COUNT; index++) {
-            Campaign campaign =
-                    createBannerCampaign("on-demand-" + index, onDemandTargeting, MAX_ON_DEMAND_PRICE_MICROS - index);
+            long priceMicros = MAX_ON_DEMAND_PRICE_MICROS - index;
+            Campaign campaign = createBannerCampaign(
+                    "on-demand-" + index, onDemandTargeting, priceMicros, GRANTED_PRICES * priceMicros);
             // Every other budget is too small for any slice.
             long priceCount = index % 2 == 0 ? 1 : MAX_ON_DEMAND_PRICES;
             campaigns.add(campaign.withBudgetMicros(priceCount * campaign.bidPriceMicros()));
@@ -99,18 +103,18 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     }
 
     static Campaign createBannerCampaign(String id, Targeting targeting) {
-        return createBannerCampaign(id, targeting, 10);
+        return createBannerCampaign(id, targeting, 10, 20);
     }
 
-    private static Campaign createBannerCampaign(String id, Targeting targeting, long priceMicros) {
-
+    private static Campaign createBannerCampaign(
+            String id, Targeting targeting, long priceMicros, long maxPriceMicros) {
         return new Campaign(
                 id,
                 "warm-up",
                 Campaign.Status.ACTIVE,
                 1_000_000_000,
                 priceMicros,
-                2 * priceMicros,
+                maxPriceMicros,
                 Instant.EPOCH,
                 null,
                 targeting,
