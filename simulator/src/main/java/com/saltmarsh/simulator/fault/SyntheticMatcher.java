@@ -123,7 +123,7 @@ public final class SyntheticMatcher implements Matcher {
             long priceMicros = definition.bidPriceMicros()
                     + (definition.maxPriceMicros() - definition.bidPriceMicros()) * pricePercent / 100;
             if (!RefusedPrice.canPay(refusedPrices.get(entry.campaignIndex()), priceMicros)) {
-                exhaustedMatch = true;
+                exhaustedMatch |= RefusedPrice.isExhausted(refusedPrices.get(entry.campaignIndex()));
             } else {
                 candidates.add(new Candidate(entry.campaignIndex(), entry.revision(), 0, priceMicros, ""));
             }

@@ -10,11 +10,15 @@ import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.RefusedPrice;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -54,10 +58,25 @@ final class SharedIndex {
         parsedRequests.remove(body);
     }
 
+    /** Returns the campaigns that would bid more than {@code priceMicros} on {@code body} if their money were released. */
+    List<Candidate> listCandidatesAbove(byte[] body, long priceMicros, long epochMillis) {
+        List<Candidate> candidates = new ArrayList<>();
+        index.startMatch(Objects.requireNonNull(parsedRequests.get(body)), 0, epochMillis);
+        for (Candidate next = index.nextCandidate();
+                next != null && next.priceMicros() > priceMicros;
+                next = index.nextCandidate()) {
+            candidates.add(next);
+        }
+        return candidates;
+    }
+
     private final class BidderView implements Matcher {
         private final Int2LongOpenHashMap refusedPrices = new Int2LongOpenHashMap();
         /** An incremental hash of {@link #refusedPrices}, which saves comparing the maps for each request. */
         private long exhaustedHash;
+
+        /** Refusals for lack of released money, which differ too much between cells to be switched in the index. */
+        private final LongColumn pacedPrices = new LongColumn();
 
         private long version;
 
@@ -73,6 +92,13 @@ final class SharedIndex {
 
         @Override
         public void setRefusedPrice(int campaignIndex, long priceMicros) {
+            pacedPrices.set(campaignIndex, Math.min(RefusedPrice.NONE, priceMicros));
+            if (RefusedPrice.isExhausted(priceMicros) || refusedPrices.containsKey(campaignIndex)) {
+                setExhaustedPrice(campaignIndex, Math.max(RefusedPrice.NONE, priceMicros));
+            }
+        }
+
+        private void setExhaustedPrice(int campaignIndex, long priceMicros) {
             exhaustedHash += (priceMicros - refusedPrices.put(campaignIndex, priceMicros))
                     * HashCommon.murmurHash3(campaignIndex + 1L);
             indexedPrices.putIfAbsent(campaignIndex, RefusedPrice.NONE);
@@ -113,7 +139,12 @@ final class SharedIndex {
 
         @Override
         public @Nullable Candidate nextCandidate() {
-            return index.nextCandidate();
+            Candidate candidate = index.nextCandidate();
+            while (candidate != null
+                    && !RefusedPrice.canPay(pacedPrices.get(candidate.campaignIndex()), candidate.priceMicros())) {
+                candidate = index.nextCandidate();
+            }
+            return candidate;
         }
 
         @Override

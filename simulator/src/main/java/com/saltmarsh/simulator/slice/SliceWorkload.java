@@ -26,7 +26,11 @@ enum SliceWorkload {
     FLOORS,
     /** A quarter more bidders and one gateway join, and later as many drain, each while 2 USD campaigns have 10% left. */
     SCALING,
-    EDITS;
+    EDITS,
+    /** All campaigns are paced, and gateway {@code k} gets traffic in proportion to {@code 1 / k}. */
+    PACED,
+    /** All campaigns have a daily budget, and share a midnight in the middle of the run. */
+    MIDNIGHT;
 
     /** New bidders take about a second to start and load the catalog. */
     static final int SCALE_OUT_SECOND = 17;
@@ -39,9 +43,14 @@ enum SliceWorkload {
         return compareTo(DOUBLE_BIDDERS) <= 0;
     }
 
+    /** Returns whether schedules are judged instead of misses. */
+    boolean isPaced() {
+        return this == PACED || this == MIDNIGHT;
+    }
+
     double getGatewaySkew() {
         return switch (this) {
-            case UNEVEN -> 1;
+            case UNEVEN, PACED, MIDNIGHT -> 1;
             case UNEVEN_CASCADE -> 0.5;
             default -> 0;
         };
@@ -67,6 +76,8 @@ enum SliceWorkload {
                         Phase.createNearExhaustion(0, seconds, pacedCount),
                         Phase.createNearExhaustion(3, seconds, pacedCount));
             case EDITS -> zipf.withPhases(Phase.createEdits(0, seconds, pacedCount));
+            case PACED -> zipf.withPhases(Phase.createPaced(0, seconds));
+            case MIDNIGHT -> zipf.withPhases(Phase.createMidnight(0, seconds));
         };
     }
 }

@@ -51,7 +51,9 @@ class SliceSimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"PACED", "MIDNIGHT"})
     void neverStallsWithMemoryGrants(SliceWorkload workload) {
         SliceResult result = runSmallCluster(workload, GrantMode.MEMORY, 5000);
         // The first seconds of a cold start have a higher on-demand share, because the small budgets run out then.

@@ -163,25 +163,38 @@ public final class CampaignIndex {
         setRefusedPrice(campaignIndex, exhausted ? 1 : RefusedPrices.NONE);
     }
 
-    /** Omits the campaign's bids from {@code priceMicros} up, for lack of budget. The campaign need not be in the index yet. */
+    /**
+     * Omits the campaign's bids from {@code priceMicros} up, for lack of budget. The campaign need not be in the index yet.
+     *
+     * <p>A negated price stands for a lack of released money, which makes no exhausted match. That state changes up to once
+     * per bid, so it takes no lock: the change moves no posting, and a concurrent match sees each word before or after it.
+     */
     public void setRefusedPrice(int campaignIndex, long priceMicros) {
         long previousMicros = refusedPrices.get(campaignIndex);
         if (priceMicros == previousMicros) {
             return;
         }
+        if (!RefusedPrices.isExhausted(priceMicros) && !RefusedPrices.isExhausted(previousMicros)) {
+            replaceRefusedPrice(campaignIndex, previousMicros, priceMicros);
+            return;
+        }
         lock.beginWrite();
         try {
-            refusedPrices.set(campaignIndex, priceMicros);
-            if (activeIndexes.get(campaignIndex)) {
-                IndexedCampaign campaign = getCampaign(campaignIndex);
-                long changedBits = Signatures.computeBudgetBits(campaign, previousMicros)
-                        ^ Signatures.computeBudgetBits(campaign, priceMicros);
-                if (changedBits != 0) {
-                    postingTable.flipSignatureBits(campaign, changedBits);
-                }
-            }
+            replaceRefusedPrice(campaignIndex, previousMicros, priceMicros);
         } finally {
             lock.endWrite();
+        }
+    }
+
+    private void replaceRefusedPrice(int campaignIndex, long previousMicros, long priceMicros) {
+        refusedPrices.set(campaignIndex, priceMicros);
+        if (activeIndexes.get(campaignIndex)) {
+            IndexedCampaign campaign = getCampaign(campaignIndex);
+            long changedBits = Signatures.computeBudgetBits(campaign, previousMicros)
+                    ^ Signatures.computeBudgetBits(campaign, priceMicros);
+            if (changedBits != 0) {
+                postingTable.flipSignatureBits(campaign, changedBits);
+            }
         }
     }
 

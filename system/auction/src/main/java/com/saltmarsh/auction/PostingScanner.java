@@ -108,7 +108,7 @@ final class PostingScanner {
             long signature = chunk[offset + Postings.SIGNATURE];
             long excludedSlots = 1L << slot;
             if (matchesSignature(signature)
-                    && canPay(signature, sortKey, pricing)
+                    && matchesBudget(signature, sortKey, pricing)
                     && !query.isMarkedAsDuplicate(Postings.getCampaignIndex(sortKey))
                     && matchesLimits(chunk[offset + Postings.LIMITS], pricing)) {
                 boolean isFiltered = candidateCount++ >= UNFILTERED_CANDIDATE_COUNT;
@@ -142,7 +142,10 @@ final class PostingScanner {
                 : refusedPrices.get(campaignIndex);
     }
 
-    private boolean canPay(long signature, long sortKey, Pricing pricing) {
+    private boolean matchesBudget(long signature, long sortKey, Pricing pricing) {
+        if ((requiredBits & Signatures.FUNDED) == 0) {
+            return RefusedPrices.isExhausted(refusedPrices.get(Postings.getCampaignIndex(sortKey)));
+        }
         return RefusedPrices.canPay(
                 getRefusedPriceMicros(Postings.getCampaignIndex(sortKey), signature), pricing.getPriceMicros(sortKey));
     }

@@ -52,11 +52,16 @@ final class Signatures {
     private final Field deviceTypes = new Field(Terms.DEVICE_TYPE, 52, 9, new Long2LongOpenHashMap(128));
     private final List<Field> fields = List.of(formats, countries, deviceTypes);
 
-    /** A campaign that can pay only some of its prices has both bits. A deal's fixed price can be below the bid price. */
+    /**
+     * A campaign that can pay only some of its prices has both bits, and one that waits for its schedule to release any has
+     * neither. A deal's fixed price can be below the bid price.
+     */
     static long computeBudgetBits(IndexedCampaign campaign, long refusedPriceMicros) {
         long minPriceMicros = campaign.hasTerm(Terms.DEAL, Terms.OPEN_AUCTION) ? campaign.getBidPriceMicros() : 1;
-        return (RefusedPrices.canPay(refusedPriceMicros, minPriceMicros) ? FUNDED : 0)
-                | (RefusedPrices.canPay(refusedPriceMicros, campaign.getMaxPriceMicros()) ? 0 : EXHAUSTED);
+        if (!RefusedPrices.canPay(refusedPriceMicros, minPriceMicros)) {
+            return RefusedPrices.isExhausted(refusedPriceMicros) ? EXHAUSTED : 0;
+        }
+        return FUNDED | (RefusedPrices.canPay(refusedPriceMicros, campaign.getMaxPriceMicros()) ? 0 : EXHAUSTED);
     }
 
     long computeSignature(IndexedCampaign campaign, long refusedPriceMicros) {

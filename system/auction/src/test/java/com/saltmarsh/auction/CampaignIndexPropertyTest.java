@@ -29,6 +29,7 @@ class CampaignIndexPropertyTest {
         market = new RandomMarket(random);
         var index = new CampaignIndex(seed);
         var exhausted = new BitSet();
+        var throttled = new BitSet();
         var campaigns = new Campaign[market.drawElement(List.of(5, 50, 4000, 4000))];
         for (int campaignIndex = 0; campaignIndex < campaigns.length; campaignIndex++) {
             campaigns[campaignIndex] = market.drawCampaign();
@@ -40,11 +41,13 @@ class CampaignIndexPropertyTest {
                 if (random.nextBoolean()) {
                     campaigns[campaignIndex] = editCampaign(index, campaignIndex, campaigns[campaignIndex]);
                 } else {
-                    exhausted.set(campaignIndex, random.nextBoolean());
-                    index.setExhausted(campaignIndex, exhausted.get(campaignIndex));
+                    int refusedPriceMicros = random.nextInt(-1, 2);
+                    exhausted.set(campaignIndex, refusedPriceMicros == 1);
+                    throttled.set(campaignIndex, refusedPriceMicros == -1);
+                    index.setRefusedPrice(campaignIndex, refusedPriceMicros);
                 }
             }
-            checkRandomRequest(index, campaigns, exhausted);
+            checkRandomRequest(index, campaigns, exhausted, throttled);
         }
         IntStream.range(0, campaigns.length).forEach(index::remove);
         CampaignEncoder encoder = index.encoder;
@@ -71,12 +74,13 @@ class CampaignIndexPropertyTest {
                 (keptParts.contains(CampaignPart.CREATIVES) ? previous : edit).creatives());
     }
 
-    private void checkRandomRequest(CampaignIndex index, Campaign[] campaigns, BitSet exhausted) {
+    private void checkRandomRequest(CampaignIndex index, Campaign[] campaigns, BitSet exhausted, BitSet throttled) {
         Request request = market.drawRequest();
         Instant now = Instant.ofEpochMilli(random.nextInt(10));
         List<Match> eligible = new ArrayList<>();
         for (int campaignIndex = 0; campaignIndex < campaigns.length; campaignIndex++) {
             BruteForceMatcher.findMatch(campaignIndex, campaigns[campaignIndex], request, now)
+                    .filter(match -> !throttled.get(match.campaignIndex()))
                     .ifPresent(eligible::add);
         }
         List<Match> expected = eligible.stream()

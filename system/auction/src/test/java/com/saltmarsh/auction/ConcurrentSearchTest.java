@@ -109,6 +109,19 @@ class ConcurrentSearchTest {
     }
 
     @Test
+    void changeOfReleasedMoneyRepeatsNoRead() {
+        var index = new CampaignIndex(1);
+        var attemptCount = new AtomicInteger();
+
+        int result = index.createSearcher(1).readSnapshot(() -> {
+            index.setRefusedPrice(0, -1);
+            return attemptCount.incrementAndGet();
+        });
+
+        assertThat(result).isOne();
+    }
+
+    @Test
     void readerTimesOutWhileWriterIsSuspended() {
         var index = new CampaignIndex(1);
         CampaignSearcher searcher = index.createSearcher(1);

@@ -5,6 +5,7 @@ import com.saltmarsh.protocol.model.Amounts;
 /** The gateway's record of one bidder's slices, and the changes that the bidder has not been sent yet. */
 final class BidderSlices {
     final SharedBalances balances = new SharedBalances();
+    boolean isEmbedded;
     Amounts sliceChanges = new Amounts();
     Amounts exhaustionChanges = new Amounts();
     /** These are hints, which wait for an update that is sent for another reason. */

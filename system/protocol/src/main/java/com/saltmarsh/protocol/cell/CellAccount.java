@@ -51,6 +51,9 @@ final class CellAccount {
     /** The latest {@link #limitMicros} that the cell set itself, in advance of a burst. */
     long trimmedLimitMicros = -1;
 
+    /** While the campaign is throttled, a balance below this requests a refill. */
+    long refillThresholdMicros;
+
     private long recentDemandMicros;
     private long burstDemandMicros;
     private long demandNanos;
@@ -109,11 +112,18 @@ final class CellAccount {
         if (paused) {
             return 1; // The paused revision can reach the bidders seconds later.
         }
-        long refusedMicros = isSuspended ? 1 : refusedGrantMicros;
-        return refusedMicros == RefusedPrice.NONE
-                ? RefusedPrice.NONE
-                : RefusedPrice.computeRefusedPrice(
-                        Math.max(refusedMicros - 1, Math.max(heldMicros, unusedGrantMicros)), maxPriceMicros);
+        long refusedMicros = isSuspended ? 1 : Math.abs(refusedGrantMicros);
+        if (refusedMicros == RefusedPrice.NONE) {
+            return RefusedPrice.NONE;
+        }
+        long priceMicros = RefusedPrice.computeRefusedPrice(
+                Math.max(refusedMicros - 1, Math.max(heldMicros, unusedGrantMicros)), maxPriceMicros);
+        return refusedGrantMicros < 0 ? -priceMicros : priceMicros;
+    }
+
+    /** Returns whether the wallet grants nothing, and sends refills as the campaign's schedule releases money. */
+    boolean isThrottled() {
+        return refusedGrantMicros == RefusedPrice.THROTTLED;
     }
 
     long getBidPriceMicros() {
@@ -121,6 +131,7 @@ final class CellAccount {
     }
 
     boolean acceptsMoney() {
-        return !paused && (refusedGrantMicros == RefusedPrice.NONE || canWalletGrant(getBidPriceMicros()));
+        return !paused
+                && (refusedGrantMicros == RefusedPrice.NONE || isThrottled() || canWalletGrant(getBidPriceMicros()));
     }
 }

@@ -119,7 +119,7 @@ final class OfferFunder {
 
     void fundLocally(PendingOffer pending, int candidateIndex, FundingSource source) {
         selector.releaseFallback(pending);
-        recordRefusals(candidateIndex);
+        recordRefusals(pending.offer.candidates(), candidateIndex);
         if (candidateIndex > 0) {
             recordFallback(pending.offer.candidates(), candidateIndex);
         }
@@ -163,7 +163,7 @@ final class OfferFunder {
             CellAccount account = selector.findCurrentAccount(candidates.get(index));
             if (account != null && account.campaignIndex == grant.campaignIndex()) {
                 selector.releaseFallback(pending);
-                recordRefusals(index);
+                recordRefusals(candidates, index);
                 pending.funding = new PendingOffer.Funding(
                         account,
                         selector.getEntry(account, candidates.get(index)),
@@ -176,9 +176,14 @@ final class OfferFunder {
         return false;
     }
 
-    private void recordRefusals(int refusedCandidateCount) {
-        if (refusedCandidateCount > 0) {
-            extendRefusalWindow();
+    /** Throttled campaigns are refused all the time, so they lengthen the lists only if one has no other candidate. */
+    private void recordRefusals(List<Candidate> candidates, int refusedCount) {
+        for (int index = 0; index < refusedCount; index++) {
+            CellAccount account = wallet.findAccount(candidates.get(index).campaignIndex());
+            if (account == null || !account.isThrottled() || refusedCount == candidates.size()) {
+                extendRefusalWindow();
+                return;
+            }
         }
     }
 

@@ -77,6 +77,7 @@ final class StreamTable {
                 stream.connection = connection;
                 stream.catalogFeed = new CatalogFeed(connection, deltaCache, nowNanos);
                 byConnection.put(connection, stream);
+                stream.slices.isEmbedded = stream.isEmbedded();
                 wallet.addBidder(stream.slices);
                 stream.sendBatch(nowNanos);
                 return true;

@@ -123,10 +123,13 @@ final class CellSessions {
     List<CellSession> listLiveSessions() {
         return getAll().stream()
                 .filter(session -> (session.phase == CellPhase.SERVING || session.phase == CellPhase.WARMING_UP)
-                        && session.connection != null
                         && findGrantableLease(session) != null
-                        && !isSilent(session, RESPONSIVE_WINDOW))
+                        && isResponsive(session))
                 .toList();
+    }
+
+    boolean isResponsive(CellSession session) {
+        return session.connection != null && !isSilent(session, RESPONSIVE_WINDOW);
     }
 
     void removeClosedSessions() {

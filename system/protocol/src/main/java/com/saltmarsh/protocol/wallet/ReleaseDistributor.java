@@ -1,0 +1,359 @@
+package com.saltmarsh.protocol.wallet;
+
+import com.saltmarsh.protocol.PacingPolicy;
+import com.saltmarsh.protocol.ledger.Accounts;
+import com.saltmarsh.protocol.ledger.CampaignTable;
+import com.saltmarsh.protocol.ledger.CellLease;
+import com.saltmarsh.protocol.ledger.Ledger;
+import com.saltmarsh.protocol.message.CellMessage.CellPhase;
+import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.Pricing;
+import com.saltmarsh.protocol.model.RefusedPrice;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
+
+/**
+ * Sends the released money of throttled campaigns to the cells. A paced campaign is throttled while its demand uses up what
+ * its schedule releases. The wallet then announces that it grants nothing, so the campaign is eligible only in the cells that
+ * hold its money. If released money accumulates, the ordinary rules for slices and grants apply again. See docs/slices.md.
+ *
+ * <p>This is policy only: each refill is reserved from the {@link Allocator} when its report is appended.
+ */
+final class ReleaseDistributor {
+    /** This bounds the leader's work when all campaigns are due at once, as at midnight. */
+    private static final int MAX_STEPS_PER_TICK = 2048;
+    /** Every due campaign reaches some cells before any reaches all. */
+    private static final int MAX_REFILLS_PER_REVIEW = 8;
+
+    /** A timer is repeated after this time, in case a correction of ledger time has moved the release. */
+    private static final long MAX_TIMER_MILLIS = 30_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** A cell that takes refills, and those that wait for its next report, by campaign. */
+    private static final class Recipient {
+        final CellLease lease;
+        final SliceBalances.CellBalances balances;
+        final Int2LongLinkedOpenHashMap queuedRefills = new Int2LongLinkedOpenHashMap();
+        boolean isRemoved;
+
+        Recipient(CellLease lease, SliceBalances.CellBalances balances) {
+            this.lease = lease;
+            this.balances = balances;
+        }
+
+        long getExpectedMicros(int campaignIndex) {
+            return balances.getMicros(campaignIndex) + queuedRefills.get(campaignIndex);
+        }
+    }
+
+    private record RefillRequest(Recipient cell, long micros) {}
+
+    /** The state of one throttled campaign. */
+    private static final class Throttle {
+        /** At most one for each cell, in order of arrival. */
+        final ArrayDeque<RefillRequest> requests = new ArrayDeque<>(1);
+        /** The sum of its {@link Recipient#queuedRefills}. */
+        long queuedMicros;
+        /** Since when its money has been accumulating. */
+        long surplusSinceMillis = NEVER;
+        /** The index of the next cell to get a refill without a request. */
+        int probeIndex;
+    }
+
+    private final CampaignTable campaigns;
+    private final Accounts accounts;
+    private final Allocator allocator;
+    private final CellSessions sessions;
+    private final SliceBalances slices;
+    private final IntToLongFunction unspentFunction;
+    private final IntConsumer stateListener;
+    private final Int2ObjectOpenHashMap<Throttle> throttles = new Int2ObjectOpenHashMap<>();
+    private final CampaignTimers timers = new CampaignTimers();
+    private final Map<CellSession, Recipient> recipientsBySession = new HashMap<>();
+    private final List<Recipient> recipients = new ArrayList<>();
+    private int queuedRefillCount;
+    private int stepCount;
+
+    /**
+     * @param unspentFunction returns a campaign's released and unspent micros
+     * @param stateListener learns of each campaign whose throttling a timer ends
+     */
+    ReleaseDistributor(
+            Ledger ledger,
+            Allocator allocator,
+            CellSessions sessions,
+            SliceBalances slices,
+            IntToLongFunction unspentFunction,
+            IntConsumer stateListener) {
+        this.campaigns = ledger.getCampaigns();
+        this.accounts = campaigns.getAccounts();
+        this.allocator = allocator;
+        this.sessions = sessions;
+        this.slices = slices;
+        this.unspentFunction = unspentFunction;
+        this.stateListener = stateListener;
+    }
+
+    boolean isThrottled(int campaignIndex) {
+        return throttles.containsKey(campaignIndex);
+    }
+
+    /**
+     * Follows a change of the campaign or of its money. Returns the {@link RefusedPrice} to announce, given that a recall can
+     * bring {@code recallableMicros}.
+     */
+    long reviewRefusedPrice(int campaignIndex, long recallableMicros) {
+        if (updateThrottling(campaignIndex)) {
+            return RefusedPrice.THROTTLED;
+        }
+        long priceMicros = allocator.getRefusedPriceMicros(campaignIndex, recallableMicros);
+        return priceMicros != RefusedPrice.NONE && hasUnreleasedMoney(campaignIndex) ? -priceMicros : priceMicros;
+    }
+
+    /** Returns whether the campaign's schedule has yet to release a part of its budget. */
+    private boolean hasUnreleasedMoney(int campaignIndex) {
+        return accounts.isPaced(campaignIndex) && accounts.getUnreleasedMicros(campaignIndex) > 0;
+    }
+
+    /** Returns whether the campaign is throttled now. */
+    private boolean updateThrottling(int campaignIndex) {
+        if (!isThrottled(campaignIndex)) {
+            if (!hasUnreleasedMoney(campaignIndex) || !canThrottle(campaignIndex) || !isScarce(campaignIndex)) {
+                return false;
+            }
+            var throttle = new Throttle();
+            throttle.probeIndex = campaignIndex;
+            throttles.put(campaignIndex, throttle);
+        } else if (!canThrottle(campaignIndex)) {
+            endThrottling(campaignIndex);
+            return false;
+        }
+        timers.setTimer(campaignIndex, allocator.getEpochMillis());
+        return true;
+    }
+
+    /** A pause, an end and a decrease need the recalls of the ordinary rules. */
+    private boolean canThrottle(int campaignIndex) {
+        return accounts.isPaced(campaignIndex)
+                && allocator.isActive(campaignIndex)
+                && accounts.getPendingDecreaseMicros(campaignIndex) == 0;
+    }
+
+    private boolean isScarce(int campaignIndex) {
+        long unspentMicros = unspentFunction.applyAsLong(campaignIndex);
+        return PacingPolicy.isScarce(unspentMicros, getBurstMicros(campaignIndex), campaigns.getPricing(campaignIndex))
+                && !hasSurplus(campaignIndex, unspentMicros);
+    }
+
+    /** Returns whether the campaign can bid, and its unspent money stops further releases or is the last for some time. */
+    private boolean hasSurplus(int campaignIndex, long unspentMicros) {
+        return unspentMicros >= campaigns.getPricing(campaignIndex).bidPriceMicros()
+                && (unspentMicros >= PacingPolicy.computeSurplusThreshold(getBurstMicros(campaignIndex))
+                        || !isReleasing(campaignIndex));
+    }
+
+    private boolean isReleasing(int campaignIndex) {
+        return findReleaseMillis(
+                        campaignIndex, campaigns.getPricing(campaignIndex).bidPriceMicros())
+                <= allocator.getEpochMillis() + PacingPolicy.RELEASE_HORIZON_MILLIS;
+    }
+
+    /** Returns when {@code micros} more will be released. */
+    private long findReleaseMillis(int campaignIndex, long micros) {
+        return accounts.getReleaseMillis(campaignIndex, accounts.getAvailableMicros(campaignIndex) + micros);
+    }
+
+    /** Returns 0 for a campaign that has only a daily budget. */
+    private long getBurstMicros(int campaignIndex) {
+        return accounts.isEven(campaignIndex) ? accounts.getBurstMicros(campaignIndex) : 0;
+    }
+
+    private void endThrottling(int campaignIndex) {
+        if (throttles.remove(campaignIndex).queuedMicros > 0) {
+            recipients.forEach(cell -> queuedRefillCount -= cell.queuedRefills.remove(campaignIndex) > 0 ? 1 : 0);
+        }
+        timers.cancelTimer(campaignIndex);
+    }
+
+    /** Queues a cell's refill request, and returns false if the campaign is not throttled. */
+    boolean tryQueueRequest(CellSession session, int campaignIndex, long micros) {
+        Throttle throttle = throttles.get(campaignIndex);
+        Recipient cell = throttle == null ? null : recipientsBySession.get(session);
+        if (cell != null && !cell.queuedRefills.containsKey(campaignIndex) && !hasRequest(throttle, cell)) {
+            throttle.requests.add(new RefillRequest(cell, micros));
+            if (throttle.requests.size() == 1) {
+                distributeMoney(campaignIndex, throttle, /* canEnd= */ false);
+            }
+        }
+        return throttle != null;
+    }
+
+    private static boolean hasRequest(Throttle throttle, Recipient cell) {
+        for (RefillRequest request : throttle.requests) {
+            if (request.cell().equals(cell)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Reserves the refills that have waited for this report of {@code session}, and adds them to {@code refills}. */
+    void reserveRefills(CellSession session, Amounts refills) {
+        Recipient cell = recipientsBySession.get(session);
+        for (int count = 0;
+                cell != null && count < PacingPolicy.MAX_THROTTLED_REFILLS_PER_REPORT && !cell.queuedRefills.isEmpty();
+                count++) {
+            int campaignIndex = cell.queuedRefills.firstIntKey();
+            long micros = Math.min(dequeueRefill(cell), allocator.getGrantableMicros(campaignIndex));
+            if (micros > 0) {
+                allocator.reserveMoney(refills, campaignIndex, micros);
+                cell.balances.setMicros(campaignIndex, cell.balances.getMicros(campaignIndex) + micros);
+            }
+        }
+    }
+
+    private long dequeueRefill(Recipient cell) {
+        Throttle throttle = throttles.get(cell.queuedRefills.firstIntKey());
+        long micros = cell.queuedRefills.removeFirstLong();
+        throttle.queuedMicros -= micros;
+        queuedRefillCount--;
+        return micros;
+    }
+
+    /** Call on every tick. */
+    void runTimers() {
+        updateRecipients();
+        long nowMillis = allocator.getEpochMillis();
+        // Money that is assigned long before its delivery may miss the cells that have requested it meanwhile.
+        int maxQueuedCount = Math.max(1, recipients.size()) * PacingPolicy.MAX_THROTTLED_REFILLS_PER_REPORT;
+        for (stepCount = 0;
+                stepCount < MAX_STEPS_PER_TICK && queuedRefillCount < maxQueuedCount && timers.hasDueTimer(nowMillis);
+                stepCount++) {
+            int campaignIndex = timers.removeFirstTimer();
+            distributeMoney(campaignIndex, throttles.get(campaignIndex), /* canEnd= */ true);
+        }
+    }
+
+    private void updateRecipients() {
+        recipients.forEach(cell -> cell.isRemoved = true);
+        List<Recipient> previous = List.copyOf(recipients);
+        recipients.clear();
+        for (CellSession session : sessions.getAll()) {
+            CellLease lease = sessions.findGrantableLease(session);
+            if (lease != null && session.phase == CellPhase.SERVING && sessions.isResponsive(session)) {
+                Recipient cell = recipientsBySession.computeIfAbsent(
+                        session, _ -> new Recipient(lease, slices.getBalances(lease)));
+                cell.isRemoved = false;
+                recipients.add(cell);
+            }
+        }
+        recipientsBySession.values().removeIf(cell -> cell.isRemoved);
+        for (Recipient cell : previous) {
+            while (cell.isRemoved && !cell.queuedRefills.isEmpty()) {
+                timers.setTimer(cell.queuedRefills.firstIntKey(), allocator.getEpochMillis());
+                dequeueRefill(cell);
+            }
+        }
+    }
+
+    /** Queues the refills that the released money pays for, and sets the campaign's timer or ends its throttling. */
+    private void distributeMoney(int campaignIndex, Throttle throttle, boolean canEnd) {
+        long nowMillis = allocator.getEpochMillis();
+        long unspentMicros = unspentFunction.applyAsLong(campaignIndex);
+        Pricing pricing = campaigns.getPricing(campaignIndex);
+        long burstMicros = getBurstMicros(campaignIndex);
+        long timeoutMillis =
+                PacingPolicy.computeSurplusTimeoutMillis(burstMicros, accounts.getReleaseMicros(campaignIndex, 1000));
+        long dueMillis;
+        if (hasSurplus(campaignIndex, unspentMicros)) {
+            throttle.surplusSinceMillis = Math.min(throttle.surplusSinceMillis, nowMillis);
+            dueMillis = throttle.surplusSinceMillis + timeoutMillis;
+        } else {
+            throttle.surplusSinceMillis = NEVER;
+            long thresholdMicros =
+                    Math.max(PacingPolicy.computeSurplusThreshold(burstMicros), pricing.bidPriceMicros());
+            dueMillis = findReleaseMillis(campaignIndex, thresholdMicros - unspentMicros);
+            dueMillis = dueMillis == NEVER ? nowMillis + timeoutMillis : dueMillis;
+        }
+        boolean isFinished = !canThrottle(campaignIndex)
+                || nowMillis - timeoutMillis >= throttle.surplusSinceMillis
+                || (unspentMicros < pricing.bidPriceMicros() && !hasUnreleasedMoney(campaignIndex));
+        if (isFinished && canEnd) {
+            endThrottling(campaignIndex);
+            stateListener.accept(campaignIndex);
+            return;
+        }
+        dueMillis = Math.min(
+                dueMillis, isFinished ? nowMillis : queueRefills(campaignIndex, throttle, unspentMicros, burstMicros));
+        dueMillis = Math.min(dueMillis, pricing.activeUntilMillis());
+        timers.setTimer(campaignIndex, Math.clamp(dueMillis, nowMillis + 1, nowMillis + MAX_TIMER_MILLIS));
+    }
+
+    /** Serves the requests in order, and then the cells without money. Returns when it can serve another. */
+    private long queueRefills(int campaignIndex, Throttle throttle, long unspentMicros, long burstMicros) {
+        Pricing pricing = campaigns.getPricing(campaignIndex);
+        long freeMicros = allocator.getGrantableMicros(campaignIndex) - throttle.queuedMicros;
+        long batchMicros = PacingPolicy.computeBatchSize(burstMicros, pricing);
+        if (freeMicros < batchMicros
+                && freeMicros >= pricing.bidPriceMicros()
+                && findReleaseMillis(campaignIndex, batchMicros - freeMicros)
+                        > allocator.getEpochMillis() + PacingPolicy.RELEASE_HORIZON_MILLIS) {
+            batchMicros = freeMicros; // The rest of the batch is not coming.
+        }
+        long limitMicros =
+                PacingPolicy.computeCellLimit(Math.max(burstMicros, unspentMicros), recipients.size(), pricing);
+        int remainingCount = MAX_REFILLS_PER_REVIEW;
+        for (; !throttle.requests.isEmpty() && remainingCount > 0; throttle.requests.remove()) {
+            RefillRequest request = throttle.requests.element();
+            long neededMicros = request.cell().isRemoved
+                    ? 0
+                    : Math.min(request.micros(), limitMicros - request.cell().getExpectedMicros(campaignIndex));
+            if (neededMicros > 0) {
+                neededMicros = PacingPolicy.roundRefill(neededMicros, pricing);
+                if (freeMicros < Math.min(neededMicros, batchMicros)) {
+                    return findReleaseMillis(campaignIndex, Math.min(neededMicros, batchMicros) - freeMicros);
+                }
+                freeMicros -= queueRefill(request.cell(), campaignIndex, throttle, Math.min(neededMicros, freeMicros));
+                remainingCount--;
+            }
+        }
+        if (freeMicros < batchMicros) {
+            return findReleaseMillis(campaignIndex, batchMicros - freeMicros);
+        }
+        // The demand of a cell without money is unknown, because its bidders skip the campaign.
+        long probeMicros = Math.min(freeMicros, PacingPolicy.computeProbeSize(freeMicros, recipients.size(), pricing));
+        boolean hasUnreadyCell = recipients.isEmpty();
+        for (int count = 0; count < recipients.size(); count++) {
+            if (remainingCount == 0) {
+                return allocator.getEpochMillis();
+            }
+            if (freeMicros < probeMicros) {
+                return findReleaseMillis(campaignIndex, batchMicros - freeMicros);
+            }
+            throttle.probeIndex = (throttle.probeIndex + 1) % recipients.size();
+            Recipient cell = recipients.get(throttle.probeIndex);
+            if (cell.lease.getAdoptedCount() <= campaignIndex) {
+                hasUnreadyCell = true;
+            } else if (cell.getExpectedMicros(campaignIndex) < pricing.bidPriceMicros()) {
+                freeMicros -= queueRefill(cell, campaignIndex, throttle, probeMicros);
+                remainingCount--;
+            }
+        }
+        return hasUnreadyCell ? allocator.getEpochMillis() + PacingPolicy.MAX_SURPLUS_TIMEOUT_MILLIS / 4 : NEVER;
+    }
+
+    private long queueRefill(Recipient cell, int campaignIndex, Throttle throttle, long micros) {
+        queuedRefillCount += cell.queuedRefills.addTo(campaignIndex, micros) == 0 ? 1 : 0;
+        throttle.queuedMicros += micros;
+        stepCount++;
+        return micros;
+    }
+}
