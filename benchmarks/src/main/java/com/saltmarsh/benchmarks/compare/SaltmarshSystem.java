@@ -46,7 +46,7 @@ final class SaltmarshSystem implements SystemUnderTest {
                 "--gateways=" + gatewayCount,
                 "--bidders=" + (spec.bidderCount > 0 ? spec.bidderCount : 3 * gatewayCount)));
         command.addAll(spec.clusterOptions);
-        // Release 0.1.0 lacks the option.
+        // Only releases 0.2.0 and 0.3.0 have the option.
         boolean hasPinOption = processes
                 .runCommand(List.of(launcher, "cluster", "up", "--help"), "")
                 .contains(PIN_OPTION);

@@ -12,8 +12,6 @@ import com.saltmarsh.cluster.LocalCluster.NodeStatus;
 import com.saltmarsh.cluster.NodeRole;
 import com.saltmarsh.console.ConsoleRoutes;
 import com.saltmarsh.node.bidder.PricerJar;
-import com.saltmarsh.os.CpuSet;
-import com.saltmarsh.os.TimeSlices;
 import com.saltmarsh.process.UsageException;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import java.io.IOException;
@@ -148,13 +146,6 @@ final class ClusterCommand {
         private List<String> nodeOptions = new ArrayList<>();
 
         @Option(
-                names = "--pin-cpus",
-                negatable = true,
-                description =
-                        "Give the event loops their own CPUs, out of those that this command may use. Only for an otherwise idle machine. Kept for later starts.")
-        private @Nullable Boolean shouldPinCpus;
-
-        @Option(
                 names = "--pricer",
                 paramLabel = "JAR",
                 description =
@@ -172,9 +163,6 @@ final class ClusterCommand {
             warnIfIgnored("--wallets", walletCount, walletUrls.size());
             warnIfIgnored(
                     "--base-port", basePort, URI.create(walletUrls.getFirst()).getPort());
-            if (shouldPinCpus != null) {
-                cluster.pinCpus(shouldPinCpus ? CpuSet.readAffinity(TimeSlices.CURRENT_THREAD) : CpuSet.EMPTY);
-            }
             cluster.start(optionsByRole, pricerName);
             cluster.scale(gatewayCount, bidderCount);
             printStatus(cluster, /* showsFloors= */ false);

@@ -4,7 +4,6 @@ import static com.saltmarsh.process.LoopbackPorts.HOST;
 import static java.util.stream.Collectors.toSet;
 
 import com.saltmarsh.admin.client.AdminClient;
-import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.process.JvmCommand;
 import com.saltmarsh.process.UsageException;
 import com.sun.management.OperatingSystemMXBean;
@@ -34,7 +33,6 @@ final class ClusterLayout {
     private final Map<NodeRole, List<String>> nodeOptions = new EnumMap<>(NodeRole.class);
     private final Map<String, ClusterNode> nodesByName = new LinkedHashMap<>();
     private int requestedGatewayCount;
-    private CpuSet pinnedCpus = CpuSet.EMPTY;
 
     ClusterLayout(Path directory) {
         this.directory = directory;
@@ -47,7 +45,6 @@ final class ClusterLayout {
         layout.nodeOptions.putAll(manifest.nodeOptions());
         manifest.nodes().forEach(layout::putNode);
         layout.requestedGatewayCount = manifest.getNodes(NodeRole.GATEWAY).size() + manifest.standbyGatewayCount();
-        layout.pinnedCpus = new CpuSet(manifest.pinnedCpus());
         layout.rebuildCommands();
         return layout;
     }
@@ -62,7 +59,7 @@ final class ClusterLayout {
                         "",
                         nodeOptions,
                         getStandbyGatewayCount(),
-                        pinnedCpus.cpus(),
+                        
                         getNodes())
                 .withCurrentTokens(directory)
                 .write(directory);
@@ -166,23 +163,12 @@ final class ClusterLayout {
         return sample.command();
     }
 
-    /** An empty set ends the pinning. */
-    void setPinnedCpus(CpuSet cpus) {
-        pinnedCpus = cpus;
-        rebuildCommands();
-    }
-
     private void rebuildCommands() {
-        var cpuLayout = new CpuLayout(
-                pinnedCpus,
-                getNodes(NodeRole.GATEWAY).size(),
-                getNodes(NodeRole.BIDDER).size());
         for (NodeRole role : NodeRole.values()) {
             List<String> jvmCommand = new ArrayList<>(JvmCommand.createCommand(role.getLabel()));
             if (role != NodeRole.BIDDER && isMemoryLow()) {
                 jvmCommand.add(jvmCommand.indexOf("-cp"), SMALL_HEAP_OPTION);
             }
-            int index = 0;
             for (ClusterNode node : getNodes(role)) {
                 String dataDirectory = directory.resolve(node.name()).toString();
                 List<String> command = new ArrayList<>(jvmCommand);
@@ -197,7 +183,6 @@ final class ClusterLayout {
                 } else {
                     addOption(command, "--wallets", String.join(",", getWalletAddresses(ClusterNode::getPeerPort)));
                 }
-                command.addAll(cpuLayout.createOptions(role, index++));
                 for (String option : nodeOptions.getOrDefault(role, List.of())) {
                     boolean isJvmOption = !option.startsWith("--");
                     command.add(isJvmOption ? command.indexOf("-cp") : command.size(), option);

@@ -21,7 +21,6 @@ import java.util.Map;
  *
  * @param nodeOptions further options of each role: {@code --name=value} for the node, or {@code -X...} for its JVM
  * @param standbyGatewayCount the requested gateways that are not in {@code nodes}, because they would have no bidder
- * @param pinnedCpus the CPUs that are divided among the nodes; empty if the nodes are not pinned
  */
 public record ClusterManifest(
         int version,
@@ -29,7 +28,6 @@ public record ClusterManifest(
         String bidToken,
         Map<NodeRole, List<String>> nodeOptions,
         int standbyGatewayCount,
-        List<Integer> pinnedCpus,
         List<ClusterNode> nodes) {
     static final int VERSION = 1;
     static final String FILE_NAME = "cluster.json";
@@ -61,7 +59,6 @@ public record ClusterManifest(
         try {
             ObjectNode content = JSON.readValue(file.toFile(), ObjectNode.class);
             content.putIfAbsent("standby_gateway_count", content.numberNode(0));
-            content.putIfAbsent("pinned_cpus", content.arrayNode());
             ClusterManifest manifest = JSON.treeToValue(content, ClusterManifest.class);
             if (manifest.version != VERSION) {
                 throw new IOException("%s has version=%d, expected %d".formatted(file, manifest.version, VERSION));
@@ -96,7 +93,6 @@ public record ClusterManifest(
                 Token.findSecret(tokens, Scope.BID).orElse(""),
                 nodeOptions,
                 standbyGatewayCount,
-                pinnedCpus,
                 nodes);
     }
 

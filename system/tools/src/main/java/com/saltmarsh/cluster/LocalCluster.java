@@ -2,7 +2,6 @@ package com.saltmarsh.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminClient;
-import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.process.LoopbackPorts;
 import com.saltmarsh.process.UsageException;
 import com.saltmarsh.security.SecretsDirectory;
@@ -83,15 +82,6 @@ public final class LocalCluster {
 
     public ClusterManifest readManifest() throws IOException {
         return ClusterManifest.read(directory);
-    }
-
-    /** Divides {@code cpus} among the nodes that start from now on. An empty set ends the pinning. */
-    public synchronized void pinCpus(CpuSet cpus) throws IOException {
-        try (FileChannel _ = lockDirectory()) {
-            ClusterLayout layout = ClusterLayout.load(directory);
-            layout.setPinnedCpus(cpus);
-            layout.save();
-        }
     }
 
     /** Starts every node that is not running, and returns when all are ready. */
