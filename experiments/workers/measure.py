@@ -3,6 +3,7 @@
 
 A step is RATE, RATE/SECONDS, or RATE/SECONDS/PROFILER_OPTIONS, which also profiles the gateway with async-profiler.
 In place of RATE, "wrk OPTIONS" replays the same requests in a closed loop, and "h2load OPTIONS" repeats the first.
+A step that starts with "!" is a shell command.
 """
 
 import argparse
@@ -73,12 +74,15 @@ def run_client(rate: str, seconds: str, url: str, options: argparse.Namespace, t
 
 
 def run_step(step: str, options: argparse.Namespace, manifest: dict) -> None:
+    if step.startswith("!"):
+        subprocess.run(step[1:], shell=True, check=True)
+        return
     rate, seconds, profile = (step.split("/", 2) + ["", ""])[:3]
     seconds = seconds or "5"
     gateway = next(node for node in manifest["nodes"] if node["role"] == "gateway")
     load_agent = [JAVA_BIN / "jcmd", str(gateway["pid"]), "JVMTI.agent_load", os.environ.get("ASYNC_PROFILER", "")]
     if profile:
-        subprocess.run([*load_agent, f'"start,{profile}"'], stdout=subprocess.DEVNULL)
+        subprocess.run([*load_agent, f'"start,threads,{profile}"'], stdout=subprocess.DEVNULL)
     counters = read_counters(gateway, manifest)
     before = read_thread_times(manifest["nodes"])
     result = run_client(rate, seconds, gateway["http_url"], options, manifest["bid_token"])
@@ -116,6 +120,7 @@ def main() -> None:
     parser.add_argument("--base-port", default="7400")
     parser.add_argument("--https", action="store_true", help="only for wrk and h2load")
     parser.add_argument("--node-option", action="append", default=[])
+    parser.add_argument("--cluster-option", action="append", default=[], help="for cluster up, such as --cluster-option=--gateways=2")
     parser.add_argument("steps", nargs="+")
     options = parser.parse_args()
     options.directory.mkdir(exist_ok=True)
@@ -128,7 +133,7 @@ def main() -> None:
     try:
         subprocess.run(
             ["taskset", "-c", options.system_cpus, *cluster, "up", "--data-dir", data_directory, "--gateways=1", "--bidders=3",
-             "--base-port", options.base_port,
+             "--base-port", options.base_port, *options.cluster_option,
              *(f"--node-option={option}" for option in options.node_option)],
             check=True, capture_output=True)
         manifest = json.loads((data_directory / "cluster.json").read_text())
@@ -138,6 +143,7 @@ def main() -> None:
             {"Authorization": "Bearer " + manifest["admin_token"], "Content-Type": "application/x-ndjson"})).read()
         if options.https:
             restart_with_https(next(node for node in manifest["nodes"] if node["role"] == "gateway"), options.directory)
+        os.environ["GATEWAY_PID"] = str(next(node for node in manifest["nodes"] if node["role"] == "gateway")["pid"])
         for step in options.steps:
             run_step(step, options, manifest)
     finally:

@@ -53,14 +53,7 @@ final class ClusterLayout {
     void save() throws IOException {
         nodesByName.replaceAll((_, node) ->
                 node.findProcess().map(process -> node.withPid(process.pid())).orElse(node));
-        new ClusterManifest(
-                        ClusterManifest.VERSION,
-                        "",
-                        "",
-                        nodeOptions,
-                        getStandbyGatewayCount(),
-                        
-                        getNodes())
+        new ClusterManifest(ClusterManifest.VERSION, "", "", nodeOptions, getStandbyGatewayCount(), getNodes())
                 .withCurrentTokens(directory)
                 .write(directory);
     }
