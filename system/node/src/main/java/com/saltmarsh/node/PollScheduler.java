@@ -18,7 +18,7 @@ public final class PollScheduler {
 
     private final EventLoop loop;
     private final ProtocolNode node;
-    private final Runnable pollTask = Halt.guardTask(this::pollNode);
+    private final Runnable pollTask = Halt.guardTask(this::pollIfRequested);
     private boolean isPollRequested;
     private boolean isStopped;
     private @Nullable Future<?> timer;
@@ -34,6 +34,13 @@ public final class PollScheduler {
         if (!isPollRequested) {
             isPollRequested = true;
             EventLoops.runAfterIteration(loop, pollTask);
+        }
+    }
+
+    /** Polls at once if an event is waiting for a poll. */
+    void pollIfRequested() {
+        if (isPollRequested) {
+            pollNode();
         }
     }
 

@@ -69,6 +69,11 @@ public final class ProtocolDriver implements Executor {
         scheduler.requestPoll();
     }
 
+    /** On the event loop, completes the earlier events of this iteration before a long one starts. */
+    public void pollIfRequested() {
+        scheduler.pollIfRequested();
+    }
+
     public void stopPolling() {
         loop.execute(scheduler::stop);
     }

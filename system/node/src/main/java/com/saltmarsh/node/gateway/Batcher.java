@@ -28,7 +28,11 @@ final class Batcher<T> {
         openBatch.add(item);
     }
 
-    private void sendBatch() {
+    /** Sends the items before the iteration ends. Only the loop may call this. */
+    void sendBatch() {
+        if (openBatch.isEmpty()) {
+            return;
+        }
         List<T> batch = openBatch;
         openBatch = new ArrayList<>(Math.max(batch.size(), MIN_CAPACITY));
         sender.accept(batch);

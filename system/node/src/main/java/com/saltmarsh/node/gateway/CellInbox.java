@@ -3,23 +3,28 @@ package com.saltmarsh.node.gateway;
 import com.saltmarsh.node.Halt;
 import com.saltmarsh.protocol.cell.Delivery;
 import io.netty.channel.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Takes the batches of all workers to the cell's thread. A batch wakes an idle cell at once. A busy gateway's cell
- * collects them at intervals instead, because each collection costs a sync and three witnesses' wake-ups, which is the
- * CPU time of about ten requests. See journal/workers.md.
+ * Takes the batches of all workers to the cell's thread, and their answers back. A batch wakes an idle cell at once, and
+ * later ones are collected at intervals. Each collection is one batch of the embedded bidder, whose sync and witnesses
+ * cost the CPU time of about ten requests. See journal/request-stages.md.
  */
 final class CellInbox {
     /** A shorter interval saves less than its timer costs. */
     private static final long MIN_INTERVAL_NANOS = 100_000;
 
-    private static final long MAX_INTERVAL_NANOS = 1_000_000;
+    /** Just above the time of a sync. Standalone bidders need no such minimum, because the router holds their batches. */
+    private static final long MIN_EMBEDDED_INTERVAL_NANOS = 500_000;
+
+    private static final long MAX_INTERVAL_NANOS = 1_500_000;
 
     /** The interval is this multiple of the time that requests wait for their workers anyway. */
     private static final int WAIT_MULTIPLE = 2;
@@ -29,6 +34,7 @@ final class CellInbox {
     private final LongSupplier workerWaitNanos;
     private final long maxIntervalNanos;
     private final Queue<List<WorkerRequest>> batches = new ConcurrentLinkedQueue<>();
+    private final List<Batcher<WorkerRequest>> answerBatchers = new ArrayList<>();
     private final Runnable collectTask = Halt.guardTask(this::collectBatches);
 
     /** Whether {@link #collectTask} will run without a further wake-up. */
@@ -42,7 +48,14 @@ final class CellInbox {
         this.cell = cell;
         this.workerWaitNanos = workerWaitNanos;
         loop = cell.getLoop();
-        maxIntervalNanos = Math.min(MAX_INTERVAL_NANOS, cell.getDeadline().toNanos() / 10);
+        maxIntervalNanos = Math.min(MAX_INTERVAL_NANOS, cell.getDeadline().toNanos() * 3 / 20);
+    }
+
+    /** Returns the batcher of one worker's answers. Call it before the first request. */
+    Batcher<WorkerRequest> createAnswerBatcher(Consumer<List<WorkerRequest>> sender) {
+        var batcher = new Batcher<>(loop, sender);
+        answerBatchers.add(batcher);
+        return batcher;
     }
 
     /** Each element is a new request, or has a {@link WorkerRequest#deliveryResult}. Any thread may call this. */
@@ -66,13 +79,17 @@ final class CellInbox {
     }
 
     private void collectBatches() {
+        // Stored bids must not wait for the auctions of later requests.
+        cell.pollIfRequested();
+        answerBatchers.forEach(Batcher::sendBatch);
         long startNanos = System.nanoTime();
         int batchCount = batches.size();
+        int requestCount = 0;
         for (int index = 0; index < batchCount; index++) {
-            submitBatch(batches.remove());
+            requestCount += submitBatch(batches.remove());
         }
-        long intervalNanos = Math.min(WAIT_MULTIPLE * workerWaitNanos.getAsLong(), maxIntervalNanos);
-        if (batchCount > 0 && intervalNanos >= MIN_INTERVAL_NANOS) {
+        long intervalNanos = computeIntervalNanos();
+        if (requestCount > 0 && intervalNanos >= MIN_INTERVAL_NANOS) {
             dueNanos = startNanos + intervalNanos;
             var _ = loop.schedule(collectTask, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         } else {
@@ -83,13 +100,22 @@ final class CellInbox {
         }
     }
 
-    private void submitBatch(List<WorkerRequest> requests) {
+    private long computeIntervalNanos() {
+        long minIntervalNanos = cell.getRankingPermit() == null ? 0 : MIN_EMBEDDED_INTERVAL_NANOS;
+        return Math.min(Math.max(WAIT_MULTIPLE * workerWaitNanos.getAsLong(), minIntervalNanos), maxIntervalNanos);
+    }
+
+    /** Returns the number of new requests. */
+    private int submitBatch(List<WorkerRequest> requests) {
+        int requestCount = 0;
         for (WorkerRequest request : requests) {
             if (request.deliveryResult != null && request.answer instanceof Delivery delivery) {
                 cell.finishDelivery(delivery, request.deliveryResult);
             } else {
                 cell.submitRequest(request.body, request.arrivalNanos, request);
+                requestCount++;
             }
         }
+        return requestCount;
     }
 }

@@ -108,6 +108,11 @@ public final class CellNode implements AutoCloseable {
         return loop;
     }
 
+    /** See {@link ProtocolDriver#pollIfRequested}. */
+    void pollIfRequested() {
+        driver.pollIfRequested();
+    }
+
     /** Only the event loop may call this. */
     void finishDelivery(Delivery delivery, Delivery.Result result) {
         driver.requestPoll();

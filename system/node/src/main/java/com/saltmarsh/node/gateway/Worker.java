@@ -52,8 +52,8 @@ final class Worker implements BidHandler {
                 metrics,
                 admission,
                 cellBatcher::addItem);
-        answerBatcher = new Batcher<>(
-                cell.getLoop(), answers -> loop.execute(Halt.guardTask(() -> responder.writeAnswers(answers))));
+        answerBatcher = pool.inbox.createAnswerBatcher(
+                answers -> loop.execute(Halt.guardTask(() -> responder.writeAnswers(answers))));
     }
 
     @Override

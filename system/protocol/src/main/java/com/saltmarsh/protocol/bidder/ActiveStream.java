@@ -46,6 +46,7 @@ final class ActiveStream {
     private final CatalogFollower catalog;
     private final Ticker ticker;
     private final AuctionDeadline deadline;
+    private final boolean isEmbedded;
     private long lastContactNanos;
     private long fenceNanos;
     private boolean hasNewContact;
@@ -73,6 +74,7 @@ final class ActiveStream {
         this.publisher = new OfferPublisher(retainedOffers);
         this.grants = new EarlyGrantRequester(assignment.leaseId(), walletLink);
         this.wallet = new LocalWallet(matcher, retainedOffers, grants, listener);
+        this.isEmbedded = bidder.isEmbedded();
         this.pricing = pricing;
         this.counters = counters;
         this.catalog = catalog;
@@ -148,7 +150,9 @@ final class ActiveStream {
         connection.send(new ReplyBatch(retainedOffers.getDecidedSequence(), queueNanos, serviceNanos, replies));
         // The gateway stores these offers while the bidder works on the next batch.
         connection.flush();
-        publisher.sendOffers();
+        if (!isEmbedded) { // Its cell requests the sync first, and then polls it.
+            publisher.sendOffers();
+        }
     }
 
     /** Follows the ticker's update, because the running time is old when a message wakes an idle bidder. */

@@ -47,7 +47,9 @@ final class BatchClock {
             return 0;
         }
         long slackNanos = tuning.deadlineNanos() - pathNanos;
-        long holdNanos = Math.clamp(slackNanos / HOLD_SLACK_DIVISOR, tuning.minHoldNanos(), tuning.maxHoldNanos());
+        long holdNanos = openStream.isEmbedded()
+                ? tuning.embeddedHoldNanos()
+                : Math.clamp(slackNanos / HOLD_SLACK_DIVISOR, tuning.minHoldNanos(), tuning.maxHoldNanos());
         long waitNanos =
                 Math.min(nowNanos - openStream.getBatchArrivalNanos(), nowNanos - previousStream.getLastSendNanos());
         return holdNanos - waitNanos;

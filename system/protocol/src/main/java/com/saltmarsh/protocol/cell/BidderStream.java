@@ -122,7 +122,10 @@ final class BidderStream {
 
     /** Adds a request to the open batch, and sends that if it is full. */
     void dispatchRequest(PendingRequest request, int candidateLimit, long nowNanos) {
-        if (hasOpenBatch() && batchBytes + request.body.length > GatewayTuning.MAX_BATCH_BYTES) {
+        // A ranked request is never encoded, and its body is in another thread's cache.
+        boolean isRanked = request.ranking != null && isEmbedded();
+        int byteCount = isRanked ? 0 : request.body.length;
+        if (hasOpenBatch() && batchBytes + byteCount > GatewayTuning.MAX_BATCH_BYTES) {
             sendBatch(nowNanos);
         }
         if (!hasOpenBatch() || request.arrivalNanos - batchArrivalNanos < 0) {
@@ -135,9 +138,12 @@ final class BidderStream {
         request.streamId = firstStreamId;
         dispatchCount++;
         batchRequests.add(request);
-        batchBytes += request.body.length;
+        batchBytes += byteCount;
         batchWeight += BidderQueue.computeWeight(request);
         batchCandidateLimit = candidateLimit;
+        if (isRanked) {
+            return; // The work of its offers takes no less time in two batches, and each batch wakes the witnesses.
+        }
         if (queue.estimateWorkNanos(batchWeight) >= queue.getBatchWorkLimitNanos()
                 || batchRequests.size() == GatewayTuning.MAX_BATCH_SIZE
                 || batchBytes >= GatewayTuning.MAX_BATCH_BYTES) {

@@ -281,13 +281,14 @@ public final class Cell implements ProtocolNode {
         if (embeddedBidder == null) {
             return pollLease();
         }
+        long delayNanos;
+        long bidderDelayNanos;
         var _ = embeddedBidder.deliverMessages();
-        long bidderDelayNanos = embeddedBidder.poll();
-        long delayNanos = pollLease();
-        while (embeddedBidder.deliverMessages()) {
-            bidderDelayNanos = embeddedBidder.poll();
+        do {
             delayNanos = pollLease();
-        }
+            // The writes to its witnesses overlap the sync that the lease has just requested.
+            bidderDelayNanos = embeddedBidder.poll();
+        } while (embeddedBidder.deliverMessages());
         renewRankingPermit();
         return Math.min(delayNanos, bidderDelayNanos);
     }
