@@ -29,7 +29,8 @@ class FaultSimulationTest {
         assertThat(Closer.values()).allMatch(closer -> exercised.contains("streams closed by " + closer));
         assertThat(CellPhase.values()).allMatch(phase -> exercised.contains("cell reports " + phase));
         assertThat(Kind.values()).allMatch(kind -> exercised.contains("recovered receipts " + kind));
-        assertThat(exercised).contains("entries with late receipts", "grants from followers");
+        assertThat(exercised)
+                .contains("entries with late receipts", "grants from followers", "bids that completed a daily budget");
         assertThat(Durability.values())
                 .allMatch(durability -> exercised.contains("embedded bids with durability " + durability));
     }

@@ -8,6 +8,7 @@ import com.saltmarsh.protocol.ledger.AdminCommand.RegisterNode;
 import com.saltmarsh.protocol.ledger.AdminCommand.SetPricer;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
+import com.saltmarsh.protocol.wallet.Calendar;
 import com.saltmarsh.wire.Codec;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -29,6 +30,8 @@ public final class SimulatedCluster {
 
     /** 0 if followers do not connect to the leader. */
     int minDelegatedCellCount;
+
+    Calendar calendar = Calendar.SYSTEM;
 
     private final Scheduler scheduler;
     private final ClusterConfig config;
@@ -67,6 +70,10 @@ public final class SimulatedCluster {
     public void enableDelegation(int minCellCount) {
         minDelegatedCellCount = minCellCount;
         listNodes(Role.WALLET).forEach(node -> ((WalletProcess) node.getProcess()).dialReplicas());
+    }
+
+    public void setCalendar(Calendar newCalendar) {
+        calendar = newCalendar;
     }
 
     public boolean hasDelegation() {

@@ -25,6 +25,7 @@ public final class WalletProcess extends SimulatedProcess {
         super(cluster, node);
         consensus = cluster.getConsensus();
         replica = new WalletReplica(cluster.getConfig().timeouts(), clock, new ConsensusLog(), this::publishEvent);
+        replica.setCalendar((zoneName, timeMillis) -> cluster.calendar.findDay(zoneName, timeMillis));
         // The first replica starts before the cluster has added the others.
         List<String> memberNames = IntStream.range(0, cluster.getConfig().walletCount())
                 .mapToObj(index -> "wallet-" + index)

@@ -18,10 +18,12 @@ import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
 import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.WitnessPolicy;
+import com.saltmarsh.protocol.wallet.Calendar;
 import com.saltmarsh.simulator.check.DurabilityChecker;
 import com.saltmarsh.simulator.check.FloorChecker;
 import com.saltmarsh.simulator.check.LeaseChecker;
 import com.saltmarsh.simulator.check.MoneyChecker;
+import com.saltmarsh.simulator.check.ScheduleChecker;
 import com.saltmarsh.simulator.check.TimeChecker;
 import com.saltmarsh.simulator.cluster.BidderProcess;
 import com.saltmarsh.simulator.cluster.CheckFailure;
@@ -70,6 +72,7 @@ public final class FaultSimulation {
     private final DurabilityChecker receiptChecker;
     private final FloorChecker floorChecker;
     private final TimeChecker timeChecker;
+    private final ScheduleChecker scheduleChecker;
     private final RandomWorkload workload;
     private final FaultScheduler injector;
     private final LateReceiptReader lateReceipts;
@@ -96,7 +99,8 @@ public final class FaultSimulation {
                 scheduler.pickElement(WITNESS_POLICIES),
                 /* embedsBidder= */ Math.floorMod(seed, 3) != 0);
         cluster = new SimulatedCluster(scheduler, config, List.of(formatZone(0), formatZone(1), formatZone(2)));
-        // The moduli of the zones, the pricer, the embedded bidder and this are coprime, so every combination occurs.
+        // The moduli of the zones, the pricer, the embedded bidder, pacing and this are coprime, so every combination
+        // occurs.
         if (Math.floorMod(seed, 7) > 1) {
             cluster.enableDelegation(/* minCellCount= */ 1);
         }
@@ -121,7 +125,14 @@ public final class FaultSimulation {
         timeChecker = new TimeChecker(cluster);
         List.of(moneyChecker, timeChecker, receiptChecker, floorChecker, new LeaseChecker(config.timeouts()))
                 .forEach(cluster::addObserver);
-        workload = new RandomWorkload(cluster);
+        RandomPacing pacing = Math.floorMod(seed, 11) < 4 ? new RandomPacing(scheduler) : null;
+        Calendar calendar = pacing == null ? Calendar.SYSTEM : pacing.getCalendar();
+        cluster.setCalendar(calendar);
+        scheduleChecker = new ScheduleChecker(cluster, calendar);
+        if (pacing != null) {
+            cluster.addObserver(scheduleChecker);
+        }
+        workload = new RandomWorkload(cluster, pacing);
         injector = new FaultScheduler(cluster, timeChecker, trace);
         lateReceipts = new LateReceiptReader(cluster, workload.getAdminCaller());
     }
@@ -168,6 +179,9 @@ public final class FaultSimulation {
         runFaults();
         requireProgress();
         counts.put("time corrections", cluster.getLedger().getTime().correctionCount());
+        if (scheduleChecker.getFullDayCount() > 0) {
+            counts.put("bids that completed a daily budget", scheduleChecker.getFullDayCount());
+        }
         counts.put("pricer selections", cluster.getLedger().getPricer().version());
         counts.put("events", scheduler.getEventCount());
         counts.put("simulated seconds", scheduler.getNanos() / 1_000_000_000);
@@ -207,6 +221,7 @@ public final class FaultSimulation {
                 PROGRESS_TIMEOUT,
                 () -> cluster.getLedger().getCampaigns().size() > 0);
         workload.startTraffic();
+        workload.startMidnightBursts();
         scheduler.scheduleEvery(LateReceiptReader.INTERVAL, lateReceipts::proposeReceipts);
     }
 
@@ -264,6 +279,7 @@ public final class FaultSimulation {
     private void runHealthyCluster() {
         scheduler.runFor(Duration.ofMillis(random.nextLong(1500, 2000)));
         scheduler.runUntil("every usable node is ready", PROGRESS_TIMEOUT, floorChecker::areUsableNodesReady);
+        workload.editPacing();
         workload.sendBurst(Duration.ofMillis(5));
         scheduler.runFor(Duration.ofMillis(4));
     }

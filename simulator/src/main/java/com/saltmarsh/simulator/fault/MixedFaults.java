@@ -193,6 +193,7 @@ final class MixedFaults implements ClusterObserver {
             case 3 -> injector.separateFromRole(cluster.getConsensus().getLeaderNode(), Role.WALLET, pickDuration());
             case 4, 5 -> {
                 workload.editCampaign();
+                workload.editPacing();
                 workload.getAdminCaller().toggleToken();
             }
             case 6 -> scaleOut();

@@ -1,6 +1,7 @@
 package com.saltmarsh.simulator.fault;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Pacing;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
@@ -24,10 +25,12 @@ final class RandomWorkload {
     private final RandomGenerator random;
     private final CampaignTable campaigns;
     private final AdminCaller adminCaller;
+    private final @Nullable RandomPacing pacing;
     private long meanIntervalNanos = 25_000_000;
     private boolean stopped;
 
-    RandomWorkload(SimulatedCluster cluster) {
+    RandomWorkload(SimulatedCluster cluster, @Nullable RandomPacing pacing) {
+        this.pacing = pacing;
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.random = scheduler.getRandom();
@@ -50,6 +53,26 @@ final class RandomWorkload {
         if (!stopped) {
             sendRequest(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
             scheduler.scheduleAfter(random.nextLong(2 * meanIntervalNanos), this::startTraffic);
+        }
+    }
+
+    /** Sends a burst across each midnight, when a bid can be dated on one day and funded or reported on the other. */
+    void startMidnightBursts() {
+        if (pacing != null && !stopped) {
+            long delayMillis = pacing.getMillisUntilMidnight();
+            scheduler.scheduleAfter(Math.max(0, delayMillis - 20) * 1_000_000, () -> {
+                if (!stopped) {
+                    sendBurst(Duration.ofMillis(40));
+                }
+            });
+            scheduler.scheduleAfter(delayMillis * 1_000_000, this::startMidnightBursts);
+        }
+    }
+
+    /** Edits a campaign's schedule. */
+    void editPacing() {
+        if (pacing != null) {
+            adminCaller.putCampaign(pacing.editPacing(campaigns.getCampaign(random.nextInt(campaigns.size()))));
         }
     }
 
@@ -106,27 +129,18 @@ final class RandomWorkload {
         adminCaller.putCampaign(activateUntil(campaigns.getCampaign(random.nextInt(campaigns.size())), endTime));
     }
 
-    /** Resumes every campaign, and lowers each budget that would take long to spend. */
+    /** Resumes every campaign without a schedule, and lowers each budget that would take long to spend. */
     void limitBudgets() {
         for (int index = 0; index < campaigns.size(); index++) {
-            Campaign campaign = activateUntil(campaigns.getCampaign(index), null);
+            Campaign campaign =
+                    activateUntil(campaigns.getCampaign(index), null).withPacing(Pacing.DEFAULT);
             long limitMicros = getSpentMicros(index) + 60 * campaign.maxBidPriceMicros();
             cluster.putCampaigns(List.of(campaign.withBudgetMicros(Math.min(campaign.budgetMicros(), limitMicros))));
         }
     }
 
     private static Campaign activateUntil(Campaign campaign, @Nullable Instant endTime) {
-        return new Campaign(
-                campaign.id(),
-                campaign.advertiserId(),
-                Campaign.Status.ACTIVE,
-                campaign.budgetMicros(),
-                campaign.bidPriceMicros(),
-                campaign.maxBidPriceMicros(),
-                null,
-                endTime,
-                campaign.targeting(),
-                campaign.creatives());
+        return campaign.withStatus(Campaign.Status.ACTIVE).withFlight(null, endTime);
     }
 
     boolean areBudgetsSpent() {
@@ -144,7 +158,8 @@ final class RandomWorkload {
         long priceMicros = random.nextLong(500, 2000);
         long maxPriceMicros = random.nextBoolean() ? priceMicros : random.nextLong(priceMicros, 2 * priceMicros);
         long budgetMicros = scheduler.pickElement(BUDGETS_IN_PRICES) * maxPriceMicros + random.nextLong(priceMicros);
-        return SyntheticMatcher.createCampaign(campaignIndex, budgetMicros, priceMicros, maxPriceMicros);
+        Campaign campaign = SyntheticMatcher.createCampaign(campaignIndex, budgetMicros, priceMicros, maxPriceMicros);
+        return pacing == null || random.nextInt(5) == 0 ? campaign : pacing.paceCampaign(campaign);
     }
 
     private void sendRequest(SimulatedNode gateway) {

@@ -112,7 +112,8 @@ class DailyBudgetTest {
         setDailyBudget(DAILY);
         cell.spendMoney(2 * PRICE);
         cell.takeSlice(4 * PRICE);
-        fixture.applyCommand(new LeaderCommand.SetStandingSlices(new Amounts(), new Amounts(), ScheduleFixture.createAmounts(PRICE)));
+        fixture.applyCommand(new LeaderCommand.SetStandingSlices(
+                new Amounts(), new Amounts(), ScheduleFixture.createAmounts(PRICE)));
         assertThat(fixture.getAccounts().getStandingSlices().getPoolMicros(0)).isEqualTo(PRICE);
 
         setDailyBudget(3 * PRICE);
@@ -230,7 +231,8 @@ class DailyBudgetTest {
         setDailyBudget(DAILY);
         cell.takeSlice(5 * PRICE);
         var restored = new ScheduleFixture(1);
-        restored.ledger = new Ledger(PendingRestore.prepareSnapshot(fixture.ledger.captureSnapshot(), MIDNIGHT + 12 * HOUR, 7));
+        restored.ledger =
+                new Ledger(PendingRestore.prepareSnapshot(fixture.ledger.captureSnapshot(), MIDNIGHT + 12 * HOUR, 7));
 
         // The restored wallet has not committed the current time yet.
         restored.applyCommand(new AdminCommand.FinishRestore(

@@ -196,7 +196,9 @@ class EvenPacingTest {
                         List.of("UTC", "Asia/Tokyo", "America/Denver").get(random.nextInt(3)))
                 .withFlight(
                         random.nextInt(4) == 0 ? Instant.ofEpochMilli(nowMillis + random.nextLong(2 * DAY)) : null,
-                        random.nextBoolean() ? Instant.ofEpochMilli(nowMillis + random.nextLong(2 * DAY, 20 * DAY)) : null);
+                        random.nextBoolean()
+                                ? Instant.ofEpochMilli(nowMillis + random.nextLong(2 * DAY, 20 * DAY))
+                                : null);
     }
 
     @Test

@@ -40,8 +40,11 @@ final class ScheduleFixture {
 
         private Cell(String name) {
             var terms = new LeaseTerms(
-                    createNode(NodeInfo.Role.GATEWAY, name), LeaseTerms.Durability.LOCAL, LeaseTerms.GrantMode.COMMITTED);
-            leaseId = ((CommandResult.Opened) applyCommand(new LeaderCommand.OpenLease(terms, ledger.getTimeMillis()))).id();
+                    createNode(NodeInfo.Role.GATEWAY, name),
+                    LeaseTerms.Durability.LOCAL,
+                    LeaseTerms.GrantMode.COMMITTED);
+            leaseId = ((CommandResult.Opened) applyCommand(new LeaderCommand.OpenLease(terms, ledger.getTimeMillis())))
+                    .id();
             streamId = ((CommandResult.Opened) applyCommand(
                             new LeaderCommand.OpenStream(leaseId, createNode(NodeInfo.Role.BIDDER, name + "-bidder"))))
                     .id();
@@ -74,7 +77,8 @@ final class ScheduleFixture {
         }
 
         long getHeldMicros() {
-            return Objects.requireNonNull(ledger.getLeaseTable().findLease(leaseId)).getHeldMicros(0);
+            return Objects.requireNonNull(ledger.getLeaseTable().findLease(leaseId))
+                    .getHeldMicros(0);
         }
 
         void markInDoubt() {
@@ -97,22 +101,60 @@ final class ScheduleFixture {
             sendReport(CellPhase.SERVING, spendMicros, receiptMillis, returnMicros, refillMicros);
         }
 
-        private void sendReport(CellPhase phase, long spendMicros, long receiptMillis, long returnMicros, long refillMicros) {
+        private void sendReport(
+                CellPhase phase, long spendMicros, long receiptMillis, long returnMicros, long refillMicros) {
             var range = new StreamRange(
-                    streamId, sequence, ++sequence, createAmounts(spendMicros), new Amounts(), List.of(), phase == CellPhase.FINISHED);
-            var progress = new CellProgress(sequence, ledger.getTimeMillis(), 0, 0, 0, 0, 0, ledger.getTime().correctionCount(), 0);
+                    streamId,
+                    sequence,
+                    ++sequence,
+                    createAmounts(spendMicros),
+                    new Amounts(),
+                    List.of(),
+                    phase == CellPhase.FINISHED);
+            var progress = new CellProgress(
+                    sequence,
+                    ledger.getTimeMillis(),
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    ledger.getTime().correctionCount(),
+                    0);
             var report = new CellReport(
-                    leaseId, progress, phase, List.of(range), createAmounts(returnMicros), new Amounts(), new Amounts(), 0, List.of(), List.of(), 0, receiptMillis);
-            if (applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(refillMicros))) instanceof CommandResult.Refused refused) {
+                    leaseId,
+                    progress,
+                    phase,
+                    List.of(range),
+                    createAmounts(returnMicros),
+                    new Amounts(),
+                    new Amounts(),
+                    0,
+                    List.of(),
+                    List.of(),
+                    0,
+                    receiptMillis);
+            if (applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(refillMicros)))
+                    instanceof CommandResult.Refused refused) {
                 throw new AssertionError(refused);
             }
         }
     }
 
     static Campaign createCampaign(long budgetMicros, Pacing.Mode mode, long dailyBudgetMicros, String zoneName) {
-        var creative = new Creative("banner", Creative.Format.BANNER, 300, 250, 0, "", "<img>", "example.com", List.of());
+        var creative =
+                new Creative("banner", Creative.Format.BANNER, 300, 250, 0, "", "<img>", "example.com", List.of());
         return new Campaign(
-                        "campaign", "advertiser", Campaign.Status.ACTIVE, budgetMicros, PRICE, PRICE, null, null, Targeting.ANY, List.of(creative))
+                        "campaign",
+                        "advertiser",
+                        Campaign.Status.ACTIVE,
+                        budgetMicros,
+                        PRICE,
+                        PRICE,
+                        null,
+                        null,
+                        Targeting.ANY,
+                        List.of(creative))
                 .withPacing(new Pacing(mode, dailyBudgetMicros, zoneName));
     }
 
@@ -135,12 +177,14 @@ final class ScheduleFixture {
     }
 
     void putCampaign(Campaign campaign) {
-        applyCommand(new AdminCommand.PutCampaigns(0, 0, List.of(CampaignChange.of(campaign, CampaignChange.ANY_VERSION)), "test", 0));
+        applyCommand(new AdminCommand.PutCampaigns(
+                0, 0, List.of(CampaignChange.of(campaign, CampaignChange.ANY_VERSION)), "test", 0));
         startDays();
     }
 
     void stampTime(long timeMillis) {
-        applyCommand(new LeaderCommand.AdvanceTime(new LedgerTime(ledger.getTime().correctionCount(), timeMillis)));
+        applyCommand(
+                new LeaderCommand.AdvanceTime(new LedgerTime(ledger.getTime().correctionCount(), timeMillis)));
     }
 
     /** Advances the time, lets every open lease report, and starts the days that are due. */

@@ -50,18 +50,33 @@ class DayStarterTest {
     }
 
     private void putCampaign(String zoneName) {
-        var campaign = new Campaign("campaign", "advertiser", Campaign.Status.ACTIVE, 1000, 1, 1, null, null, Targeting.ANY, List.of())
+        var campaign = new Campaign(
+                        "campaign",
+                        "advertiser",
+                        Campaign.Status.ACTIVE,
+                        1000,
+                        1,
+                        1,
+                        null,
+                        null,
+                        Targeting.ANY,
+                        List.of())
                 .withPacing(new Pacing(Pacing.Mode.ASAP, 10, zoneName));
-        applyCommand(new AdminCommand.PutCampaigns(0, 0, List.of(CampaignChange.of(campaign, CampaignChange.ANY_VERSION)), "test", 0));
+        applyCommand(new AdminCommand.PutCampaigns(
+                0, 0, List.of(CampaignChange.of(campaign, CampaignChange.ANY_VERSION)), "test", 0));
     }
 
     /** Returns the start and the end of the zone's day after a new leader's tick at {@code time}. */
     private List<String> startDay(String time, Calendar calendar) {
-        applyCommand(new LeaderCommand.AdvanceTime(new LedgerTime(0, Instant.parse(time).toEpochMilli())));
+        applyCommand(new LeaderCommand.AdvanceTime(
+                new LedgerTime(0, Instant.parse(time).toEpochMilli())));
         var pipeline = new CommandPipeline(1, (_, command) -> applyCommand(command), new ManualClock());
         new DayStarter(ledger, pipeline, calendar).startDueDays();
-        ZoneDay day = ledger.getCampaigns().getAccounts().getSchedules().getZoneDays().getFirst();
-        return List.of(Instant.ofEpochMilli(day.startMillis()).toString(), Instant.ofEpochMilli(day.endMillis()).toString());
+        ZoneDay day =
+                ledger.getCampaigns().getAccounts().getSchedules().getZoneDays().getFirst();
+        return List.of(
+                Instant.ofEpochMilli(day.startMillis()).toString(),
+                Instant.ofEpochMilli(day.endMillis()).toString());
     }
 
     private void applyCommand(Command command) {
