@@ -18,12 +18,14 @@ final class AnswerChecker {
     private final List<CampaignHistory> campaigns;
     private final CandidateIndex allCampaigns;
     private final MissDetector missDetector;
+    private final long timeErrorMicros;
 
     AnswerChecker(Workload workload, List<CampaignHistory> campaigns, long clockSkewMicros) {
         this.workload = workload;
         this.campaigns = campaigns;
         allCampaigns = new CandidateIndex(campaigns);
         missDetector = new MissDetector(campaigns, clockSkewMicros);
+        timeErrorMicros = clockSkewMicros + PacingChecker.LEDGER_TIME_ERROR_MICROS;
     }
 
     /** Must be called for one second after another. */
@@ -42,7 +44,9 @@ final class AnswerChecker {
         Bid bid = exchange.answer().bid();
         int winnerIndex = workload.findCampaignIndex(exchange.answer().getWinnerId());
         String error = bid == null ? findNoBidError(exchange) : findBidError(exchange, bid, winnerIndex);
-        if (error != null || (bid == null && exchange.answer().outcome() != RequestOutcome.BUDGET)) {
+        RequestOutcome outcome = exchange.answer().outcome();
+        // A paced campaign that is skipped gives no-match, which is a miss if it has ample released money.
+        if (error != null || (bid == null && outcome != RequestOutcome.BUDGET && outcome != RequestOutcome.NO_MATCH)) {
             return new CheckedAnswer(exchange, error, Entitlements.NONE, null);
         }
         Entitlements entitlements = missDetector.findEntitlements(exchange, winnerIndex);
@@ -57,7 +61,7 @@ final class AnswerChecker {
             case NO_MATCH -> {
                 Candidate eligible = allCampaigns.findBest(
                         exchange.request(),
-                        CandidateIndex.BEFORE_RUN,
+                        CampaignHistory::isPaced,
                         0,
                         candidate -> candidate
                                         .campaign()
@@ -69,7 +73,7 @@ final class AnswerChecker {
                                 .formatted(eligible.campaign().campaign.id());
             }
             case BUDGET ->
-                allCampaigns.findBest(exchange.request(), CandidateIndex.BEFORE_RUN, 0, _ -> true) == null
+                allCampaigns.findBest(exchange.request(), _ -> false, 0, _ -> true) == null
                         ? "the reason is budget, but no campaign is eligible"
                         : null;
             default -> null;
@@ -90,6 +94,9 @@ final class AnswerChecker {
         }
         if (!winner.mayBeActive(exchange.sentMicros(), exchange.receivedMicros())) {
             return "the campaign is paused or has ended";
+        }
+        if (!winner.mayBeInFlight(exchange.sentMicros() - timeErrorMicros, exchange.receivedMicros() + timeErrorMicros)) {
+            return "the time is outside the campaign's flight";
         }
         for (Creative creative : winner.campaign.creatives()) {
             if (creative.id().equals(bid.creativeId())

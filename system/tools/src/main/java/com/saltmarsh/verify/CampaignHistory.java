@@ -1,5 +1,6 @@
 package com.saltmarsh.verify;
 
+import java.util.BitSet;
 import static com.saltmarsh.verify.Incident.NEVER;
 
 import com.saltmarsh.campaign.Campaign;
@@ -34,6 +35,8 @@ public final class CampaignHistory {
 
     final int index;
     final Campaign campaign;
+    /** Empty unless the campaign is paced. */
+    final List<ReleasePeriod> periods;
     /** By the time at which callers received the bids. */
     final SpendSeries spend = new SpendSeries();
     /**
@@ -53,9 +56,15 @@ public final class CampaignHistory {
     /** Includes the budgets of refused edits. */
     private long minBudgetMicros;
 
-    private CampaignHistory(int index, Campaign campaign) {
+    private final int secondCount;
+    /** Null unless the campaign is paced. */
+    private @Nullable BitSet ampleSeconds;
+
+    private CampaignHistory(int index, Workload workload) {
         this.index = index;
-        this.campaign = campaign;
+        campaign = workload.getCampaigns().get(index);
+        secondCount = workload.getSpec().durationSeconds();
+        periods = ReleasePeriod.listPeriods(campaign, workload.getStartTime(), workload.getStartTime().plusSeconds(secondCount));
         minBudgetMicros = campaign.budgetMicros();
         versions.add(new Version(campaign.budgetMicros(), true, -NEVER, -NEVER, -NEVER));
     }
@@ -64,7 +73,7 @@ public final class CampaignHistory {
     public static List<CampaignHistory> createHistories(Workload workload) {
         return IntStream.range(0, workload.getCampaigns().size())
                 .mapToObj(index ->
-                        new CampaignHistory(index, workload.getCampaigns().get(index)))
+                        new CampaignHistory(index, workload))
                 .toList();
     }
 
@@ -112,9 +121,30 @@ public final class CampaignHistory {
         }
         latenciesMicros = new IntArrayList(0);
         spend.accumulateBids();
+        if (isPaced()) {
+            ampleSeconds = AmpleRelease.findAmpleSeconds(periods, spend, unseenMicros, campaign.maxBidPriceMicros(), secondCount);
+        }
         if (versions.size() == 1 && campaign.budgetMicros() - spend.getTotalMicros() < campaign.bidPriceMicros()) {
             depletionMicros = spend.getLastBidMicros();
         }
+    }
+
+    boolean isPaced() {
+        return !periods.isEmpty();
+    }
+
+    /** Whether the campaign is unpaced, or had so much released money during {@code exchange} that it must not be skipped. */
+    boolean hasAmpleRelease(Exchange exchange) {
+        return ampleSeconds == null
+                || ampleSeconds.nextClearBit((int) (exchange.sentMicros() / ReleasePeriod.SECOND_MICROS))
+                        > exchange.receivedMicros() / ReleasePeriod.SECOND_MICROS;
+    }
+
+    /** Only paced campaigns have a flight before any edit. */
+    boolean mayBeInFlight(long fromMicros, long toMicros) {
+        return !isPaced()
+                || (toMicros >= periods.getFirst().startMicros()
+                        && (campaign.endTime() == null || fromMicros <= periods.getFirst().endMicros()));
     }
 
     /** Whether the campaign may have been active at some time in the interval. */

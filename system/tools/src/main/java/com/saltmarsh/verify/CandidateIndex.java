@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Narrows the campaigns that {@link Eligibility} must test. Queries may run concurrently. */
 final class CandidateIndex {
-    /** A time at which no campaign is depleted. */
-    static final long BEFORE_RUN = -1;
-
     private static final String UNTARGETED = "";
 
     /** An eligible campaign with its price. */
@@ -32,12 +29,13 @@ final class CandidateIndex {
     }
 
     /**
-     * Returns the highest-priced candidate above {@code priceToBeatMicros} that is not depleted at {@code timeMicros}
-     * and that {@code filter} accepts.
+     * Returns the highest-priced candidate above {@code priceToBeatMicros} that {@code filter} accepts.
+     *
+     * @param isSkipped a cheap test that precedes the test of eligibility
      */
     @Nullable
-    Candidate findBest(GeneratedRequest request, long timeMicros, long priceToBeatMicros, Predicate<Candidate> filter) {
-        Search search = new Search(request, timeMicros, priceToBeatMicros, filter);
+    Candidate findBest(GeneratedRequest request, Predicate<CampaignHistory> isSkipped, long priceToBeatMicros, Predicate<Candidate> filter) {
+        Search search = new Search(request, isSkipped, priceToBeatMicros, filter);
         search.scanDeal(Eligibility.OPEN_AUCTION);
         for (AdPlacement.Deal deal : request.placement().deals()) {
             search.scanDeal(deal.id());
@@ -47,7 +45,7 @@ final class CandidateIndex {
 
     /** May visit a campaign once for each of the request's segments that it targets. */
     void forEachCandidate(GeneratedRequest request, Consumer<Candidate> visitor) {
-        findBest(request, BEFORE_RUN, 0, candidate -> {
+        findBest(request, _ -> false, 0, candidate -> {
             visitor.accept(candidate);
             return false;
         });
@@ -75,14 +73,14 @@ final class CandidateIndex {
 
     private final class Search {
         private final GeneratedRequest request;
-        private final long timeMicros;
+        private final Predicate<CampaignHistory> isSkipped;
         private final Predicate<Candidate> filter;
         private long priceToBeatMicros;
         private @Nullable Candidate best;
 
-        Search(GeneratedRequest request, long timeMicros, long priceToBeatMicros, Predicate<Candidate> filter) {
+        Search(GeneratedRequest request, Predicate<CampaignHistory> isSkipped, long priceToBeatMicros, Predicate<Candidate> filter) {
             this.request = request;
-            this.timeMicros = timeMicros;
+            this.isSkipped = isSkipped;
             this.priceToBeatMicros = priceToBeatMicros;
             this.filter = filter;
         }
@@ -106,7 +104,7 @@ final class CandidateIndex {
                         <= priceToBeatMicros) {
                     return;
                 }
-                if (entry.isDepleted(timeMicros)) {
+                if (isSkipped.test(entry)) {
                     continue;
                 }
                 Candidate candidate =

@@ -88,14 +88,14 @@ public final class MissDetector {
     /** A win counts if the remainder suffices when its own price is spent, so the wins are the budget's first 95%. */
     private @Nullable Entitlement findWin(Exchange exchange, CampaignHistory winner, MissDefinition definition) {
         long spentAtMicros = definition.isLinearized ? exchange.sentMicros() : exchange.receivedMicros();
-        return hasRemainder(winner, exchange, definition, 1, spentAtMicros)
+        return winner.hasAmpleRelease(exchange) && hasRemainder(winner, exchange, definition, 1, spentAtMicros)
                 ? new Entitlement(winner.index, exchange.answer().getSpentMicros(), false)
                 : null;
     }
 
     private @Nullable Candidate findOutrankingCampaign(Exchange exchange, Predicate<Candidate> filter) {
         return undepletedCampaigns.findBest(
-                exchange.request(), exchange.receivedMicros(), exchange.answer().getSpentMicros(), filter);
+                exchange.request(), campaign -> campaign.isDepleted(exchange.receivedMicros()) || !campaign.hasAmpleRelease(exchange), exchange.answer().getSpentMicros(), filter);
     }
 
     /** Whether the campaign was active, and had both {@code minimumMicros} and the definition's share at that time. */

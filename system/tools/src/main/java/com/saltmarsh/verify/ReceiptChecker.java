@@ -31,9 +31,10 @@ final class ReceiptChecker {
             .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
-    record ReceiptJson(String bidId, String campaignId, String requestId, long priceMicros, String status) {}
+    record ReceiptJson(String bidId, String campaignId, String requestId, long priceMicros, String time, String status) {}
 
     private final Workload workload;
+    private final PacingChecker pacing;
     private final Violations violations = new Violations(Check.Name.RECEIPTS);
     /** From the hash of a receipt to that of its bid id. */
     private final Long2IntMap unmatchedConfirmed = new Long2IntOpenHashMap();
@@ -43,7 +44,8 @@ final class ReceiptChecker {
     private boolean hasExport;
     private long matchedCount;
 
-    ReceiptChecker(Workload workload) {
+    ReceiptChecker(Workload workload, PacingChecker pacing) {
+        this.pacing = pacing;
         this.workload = workload;
     }
 
@@ -112,6 +114,7 @@ final class ReceiptChecker {
             violations.addViolation("no generator sent the request of " + receipt);
             return;
         }
+        pacing.addReceipt(campaignIndex, receipt.time(), receipt.priceMicros());
         long key =
                 hashReceipt(HexFormat.fromHexDigitsToLong(receipt.requestId()), campaignIndex, receipt.priceMicros());
         // A hedged request has two offers. Each may be presumed once, but only one can be confirmed.

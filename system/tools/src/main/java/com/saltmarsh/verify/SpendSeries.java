@@ -50,6 +50,14 @@ final class SpendSeries {
         return count == 0 ? 0 : amountsMicros[count - 1];
     }
 
+    long getTimeMicros(int bidIndex) {
+        return timesMicros[bidIndex];
+    }
+
+    long getSpendAfterBid(int bidIndex) {
+        return amountsMicros[bidIndex];
+    }
+
     int countBidsUntil(long timeMicros) {
         int low = 0;
         int high = bidCount;

@@ -37,6 +37,8 @@ public final class Verifier {
     private final CutOffChecker cutOffs;
     private final ReportChecker reports;
     private final AccountingChecker accounting;
+    private final PacingChecker pacing;
+    private final DeliveryChecker delivery;
     private final ReceiptChecker receipts;
     private final @Nullable FailureWriter failures;
     private final StallTracker stalls = new StallTracker();
@@ -61,7 +63,9 @@ public final class Verifier {
         reports = new ReportChecker(history, campaigns, schedule, clockSkewMicros);
         failures = failureOutput == null ? null : new FailureWriter(failureOutput, campaigns);
         accounting = new AccountingChecker(campaigns);
-        receipts = new ReceiptChecker(history.getWorkload());
+        pacing = new PacingChecker(history.getWorkload(), campaigns, clockSkewMicros);
+        delivery = new DeliveryChecker(history.getWorkload(), campaigns);
+        receipts = new ReceiptChecker(history.getWorkload(), pacing);
     }
 
     /** Checks the records of all generators of one run. */
@@ -82,6 +86,9 @@ public final class Verifier {
 
     private void checkSecond(List<Exchange> exchanges, int second) {
         answerChecker.checkSecond(exchanges, second).forEach(this::addAnswer);
+        if (schedule.isHealthy(second * 1_000_000L, (second + 1) * 1_000_000L)) {
+            delivery.addSecond(exchanges, second);
+        }
         for (long hash : history.decodeBidIdHashes(second)) {
             bidIdCount++;
             long mask = 1L << Math.floorMod(hash, Long.SIZE);
@@ -100,6 +107,7 @@ public final class Verifier {
         }
         cutOffs.checkExchange(exchange);
         receipts.checkExchange(exchange);
+        pacing.addExchange(exchange, history.getWorkload().findCampaignIndex(exchange.answer().getWinnerId()));
         if (checked.error() != null) {
             wrongAnswers.addViolation(checked.error() + ": " + exchange);
         }
@@ -154,6 +162,9 @@ public final class Verifier {
                 budgets.checkReturn(),
                 reports.checkReports(MICROSECONDS.convert(options.maxReportRefusal())),
                 missesAtFivePercent.checkNoStall(options.maxMissShare()),
+                pacing.checkDailyLimits(),
+                pacing.checkRelease(),
+                delivery.checkDelivery(),
                 wrongAnswers.toCheck(
                         bidCount > 0,
                         "%d requests with %d bids; %d bid ids compared"

@@ -50,6 +50,8 @@ final class SimulatedRun {
     Predicate<CampaignEdit> appliesEdit = _ -> true;
     Predicate<CampaignEdit> refusesEdit = _ -> false;
     Duration endDelay = Duration.ZERO;
+    Duration pacerOffset = Duration.ZERO;
+    Duration bidderOffset = Duration.ZERO;
     EditResult.Status editStatus = EditResult.Status.ACKNOWLEDGED;
     IntFunction<Long> bidIdHash = second -> (long) second;
 
@@ -60,12 +62,14 @@ final class SimulatedRun {
 
     private final Workload workload;
     private final ReferenceAuction auction;
+    private final List<ReferencePacer> pacers;
     private final SplittableRandom random;
     private final List<RecordWriter> writers = new ArrayList<>();
     private final List<FaultEvent> events = new ArrayList<>();
 
     SimulatedRun(WorkloadSpec spec) {
-        workload = new Workload(spec);
+        workload = new Workload(spec, START_TIME);
+        pacers = workload.getCampaigns().stream().map(ReferencePacer::new).toList();
         random = new SplittableRandom(spec.seed());
         auction = new ReferenceAuction(workload.getCampaigns().size());
         IntStream.range(0, auction.campaigns.length)
@@ -123,7 +127,9 @@ final class SimulatedRun {
         arrivals.sort(Comparator.comparingLong(Arrival::offsetNanos));
         for (Arrival arrival : arrivals) {
             long requestIndex = (long) second * answers[arrival.generator()].length + arrival.index();
-            Answer answer = answerRequest(workload.createRequestJson(arrival.generator(), requestIndex), second);
+            // Edits are applied at whole seconds.
+            Instant time = workload.getEdits().isEmpty() ? START_TIME.plusNanos(arrival.offsetNanos()) : START_TIME.plusSeconds(second);
+            Answer answer = answerRequest(workload.createRequestJson(arrival.generator(), requestIndex), second, time);
             answers[arrival.generator()][arrival.index()] = answerFilter.apply(second, answer);
         }
         for (int generator = 0; generator < answers.length; generator++) {
@@ -140,7 +146,7 @@ final class SimulatedRun {
         }
     }
 
-    private Answer answerRequest(byte[] json, int second) throws Exception {
+    private Answer answerRequest(byte[] json, int second, Instant time) throws Exception {
         int gatewayIndex = random.nextInt(gatewayUrls.size());
         int latencyMicros = random.nextInt(1_000, 1_500);
         if (!isGatewayAvailable.apply(second, gatewayIndex)) {
@@ -148,13 +154,13 @@ final class SimulatedRun {
         }
         var result = auction.runAuction(
                 requestFilter.apply(new String(json, UTF_8)).getBytes(UTF_8),
-                START_TIME.plusSeconds(second).toEpochMilli(),
-                index -> withheldMicros.applyAsLong(second, auction.campaigns[index]));
+                time.plus(bidderOffset).toEpochMilli(),
+                index -> withheldMicros.applyAsLong(second, auction.campaigns[index]) + computeUnreleasedMicros(index, time));
         Bid bid = null;
         if (result.outcome() == RequestOutcome.BID) {
             receiptLines.add("{\"bid_id\":\"1-" + receiptLines.size() + "\",\"campaign_id\":\""
                     + result.campaign().id() + "\",\"request_id\":\"" + result.requestId()
-                    + "\",\"status\":\"confirmed\",\"price_micros\":" + result.priceMicros() + "}");
+                    + "\",\"time\":\"" + time + "\",\"status\":\"confirmed\",\"price_micros\":" + result.priceMicros() + "}");
             Creative creative = result.campaign().creatives().get(result.creativeIndex());
             bid = new Bid(
                     result.campaign().id(),
@@ -164,6 +170,11 @@ final class SimulatedRun {
                     Bid.hashContent(creative.markup(), List.of(creative.advertiserDomain())));
         }
         return new Answer(result.outcome(), bid, latencyMicros, gatewayIndex);
+    }
+
+    private long computeUnreleasedMicros(int index, Instant time) {
+        return workload.getCampaigns().get(index).budgetMicros()
+                - pacers.get(index).computeCeilingMicros(time.plus(pacerOffset).toEpochMilli(), auction.spentMicros[index]);
     }
 
     private void applyEdits(int second) throws IOException {

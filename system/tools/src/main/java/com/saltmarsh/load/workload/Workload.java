@@ -43,7 +43,7 @@ public final class Workload {
         List<Campaign> allCampaigns = new ArrayList<>(new ZipfCampaigns(spec, market).createCampaigns());
         List<AdPlacement> placements = new ArrayList<>(market.placements);
         spec.findPacingPhase().ifPresent(phase -> {
-            var sampler = new PacingSampler(spec, phase, startTime);
+            var sampler = new PacingSampler(spec, market, phase, startTime);
             for (int index = 0; index < allCampaigns.size(); index++) {
                 allCampaigns.set(index, sampler.addPacing(allCampaigns.get(index), index));
             }

@@ -1,0 +1,142 @@
+package com.saltmarsh.verify;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.load.record.Answer;
+import com.saltmarsh.load.record.RequestOutcome;
+import com.saltmarsh.load.workload.Phase;
+import com.saltmarsh.load.workload.WorkloadSpec;
+import com.saltmarsh.verify.Check.Name;
+import com.saltmarsh.verify.Check.Verdict;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PacingVerifierTest {
+    private static final long ALL_MICROS = Long.MAX_VALUE / 4;
+
+    @TempDir
+    Path directory;
+
+    private static SimulatedRun createRun(Phase phase) {
+        var run = new SimulatedRun(WorkloadSpec.createZipf(1, 60, 400, phase.endSecond())
+                .withGeneratorCount(2)
+                .withPhases(phase));
+        // A campaign without released money is not eligible.
+        run.answerFilter = (_, answer) -> answer.outcome() == RequestOutcome.BUDGET
+                ? new Answer(RequestOutcome.NO_MATCH, null, answer.latencyMicros(), answer.gatewayIndex())
+                : answer;
+        return run;
+    }
+
+    private static SimulatedRun createPacedRun() {
+        return createRun(Phase.createPaced(0, 75));
+    }
+
+    /** Midnight is at 10 s. */
+    private static SimulatedRun createMidnightRun() {
+        return createRun(Phase.createMidnight(0, 20));
+    }
+
+    @Test
+    void exactPacerPassesEveryCheck() throws Exception {
+        for (SimulatedRun run : List.of(createPacedRun(), createMidnightRun())) {
+            VerificationReport report = run.verifyRun(directory);
+            assertThat(report.isValid()).as("%s", report.formatText()).isTrue();
+            assertThat(report.goodShare()).isEqualTo(1);
+            assertThat(List.of(Name.P5, Name.P6, Name.DELIVERY))
+                    .allSatisfy(name -> assertThat(report.getCheck(name).verdict()).isEqualTo(Verdict.PASSED));
+        }
+    }
+
+    @Test
+    void detectsBidsPastTheDailyBudget() throws Exception {
+        SimulatedRun run = createMidnightRun();
+        run.withheldMicros = (second, campaign) -> second > 10 ? -campaign.maxBidPriceMicros() : 0;
+
+        assertViolated(run, Name.P6, "has received bids of");
+    }
+
+    @Test
+    void detectsDayThatStartsEarly() throws Exception {
+        SimulatedRun run = createMidnightRun();
+        run.pacerOffset = Duration.ofSeconds(1);
+
+        assertViolated(run, Name.P6, "micros in the day from 0.000 s");
+    }
+
+    @Test
+    void detectsPresumedReceiptsPastTheDailyBudget() throws Exception {
+        SimulatedRun run = createMidnightRun();
+        run.receiptLines.add("""
+                {"bid_id": "9-1", "campaign_id": "w-c50", "request_id": "0123456789abcdef", "price_micros": 20000001, \
+                "time": "2027-01-01T00:00:10Z", "status": "presumed"}""");
+
+        assertViolated(run, Name.P6, "w-c50 has receipts of");
+    }
+
+    @Test
+    void detectsDayThatStartsLate() throws Exception {
+        SimulatedRun run = createMidnightRun();
+        run.pacerOffset = Duration.ofSeconds(-6);
+
+        assertViolated(run, Name.DELIVERY, "did not bid within 5 s of its midnight at 10.000 s");
+    }
+
+    @Test
+    void detectsSpendAheadOfTheSchedule() throws Exception {
+        SimulatedRun run = createPacedRun();
+        run.pacerOffset = Duration.ofMillis(500);
+
+        assertViolated(run, Name.RELEASE, "were released");
+    }
+
+    @Test
+    void detectsLagOfAShortFlight() throws Exception {
+        SimulatedRun run = createPacedRun();
+        run.withheldMicros = (second, campaign) -> second >= 20 && second < 23 && isShort(campaign) ? ALL_MICROS : 0;
+
+        assertViolated(run, Name.DELIVERY, "behind the schedule of the flight");
+    }
+
+    @Test
+    void detectsUnspentEndOfAShortFlight() throws Exception {
+        SimulatedRun run = createPacedRun();
+        run.withheldMicros = (_, campaign) -> isShort(campaign) ? campaign.budgetMicros() / 70 : 0;
+
+        assertViolated(run, Name.DELIVERY, "unspent");
+    }
+
+    @Test
+    void detectsSkippedCampaignWithAmpleReleasedMoney() throws Exception {
+        SimulatedRun run = createPacedRun();
+        run.withheldMicros =
+                (second, campaign) -> second == 40 && campaign.advertiserId().equals("house") ? ALL_MICROS : 0;
+
+        assertViolated(run, Name.P5, "w-c0 with budgetMicros");
+    }
+
+    @Test
+    void detectsBidAfterTheFlight() throws Exception {
+        SimulatedRun run = createPacedRun();
+        run.bidderOffset = Duration.ofSeconds(-2);
+
+        assertViolated(run, Name.ANSWERS, "outside the campaign's flight");
+    }
+
+    private static boolean isShort(Campaign campaign) {
+        return campaign.endTime() != null && campaign.endTime().isBefore(SimulatedRun.START_TIME.plusSeconds(75));
+    }
+
+    private void assertViolated(SimulatedRun run, Name name, String expectedText) throws Exception {
+        VerificationReport report = run.verifyRun(directory);
+
+        assertThat(String.join("\n", report.getCheck(name).examples()))
+                .as("%s", report.formatText())
+                .contains(expectedText);
+        assertThat(report.isValid()).isFalse();
+    }
+}
