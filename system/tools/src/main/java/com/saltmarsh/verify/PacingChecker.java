@@ -39,7 +39,7 @@ public final class PacingChecker {
         return campaigns.stream().map(entry -> new long[entry.periods.size()]).toArray(long[][]::new);
     }
 
-    /** @param winnerIndex -1 for a no-bid */
+    /** Counts a bid in its day. {@code winnerIndex} is -1 for a no-bid. */
     public void addExchange(Exchange exchange, int winnerIndex) {
         if (winnerIndex >= 0) {
             addSpend(
