@@ -54,8 +54,8 @@ paths:
         - {name: excluded_list_id, in: query, schema: {type: string}, description: Only the campaigns that exclude this list}
         - name: sort
           in: query
-          schema: {type: string, pattern: "^-?(created|name|spent|spend_rate|budget|budget_used|end_time)$", default: created}
-          description: A leading - sorts in descending order. Ties are in order of creation.
+          schema: {type: string, pattern: "^-?(created|name|spent|spend_rate|budget|budget_used|pace|end_time)$", default: created}
+          description: A leading - sorts in descending order. Ties are in order of creation. pace is spent_micros over expected_spent_micros, or 1 without a schedule.
         - {name: view, in: query, schema: {enum: [full, summary], default: full}, description: A summary omits targeting and creatives}
         - {name: totals, in: query, schema: {type: boolean, default: false}, description: Adds totals over all pages}
         - $ref: "#/components/parameters/PageSize"
@@ -88,10 +88,12 @@ paths:
                     description: For each campaign of the page, by id
                     additionalProperties:
                       type: object
-                      required: [state, spent_micros]
+                      required: [state, spent_micros, today_spent_micros]
                       properties:
-                        state: {enum: [active, not_started, exhausted, paused, ended]}
+                        state: {enum: [active, not_started, daily_budget_reached, exhausted, paused, ended]}
                         spent_micros: {type: integer}
+                        today_spent_micros: {type: integer}
+                        expected_spent_micros: {type: integer, description: As in a spend report}
                         spend_micros_per_second: {type: integer, description: Over the last 10 s. Absent if stale and just after a start.}
                         stale: {const: true, description: Present if spent_micros is more than 2 s old}
                   next_page_token: {type: string}
@@ -841,7 +843,7 @@ components:
     LeaseId: {name: id, in: path, required: true, schema: {type: integer}}
     AdvertiserId: {name: advertiser_id, in: query, schema: {type: string}}
     Status: {name: status, in: query, schema: {enum: [active, paused]}}
-    State: {name: state, in: query, schema: {enum: [active, not_started, exhausted, paused, ended]}, description: The state in delivery}
+    State: {name: state, in: query, schema: {enum: [active, not_started, daily_budget_reached, exhausted, paused, ended]}, description: The state in delivery}
     Search: {name: search, in: query, schema: {type: string}, description: "Up to 16 words, each of which must occur in the name, id or advertiser_id, without case"}
     PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     PageToken: {name: page_token, in: query, schema: {type: string}, description: An earlier next_page_token}
@@ -991,6 +993,15 @@ components:
         delivery: {type: object, writeOnly: true, description: "Ignored, so that the lines of 'campaign list --json' can be sent back"}
         start_time: {$ref: "#/components/schemas/Time"}
         end_time: {$ref: "#/components/schemas/Time"}
+        pacing:
+          enum: [asap, even]
+          default: asap
+          description: even needs end_time or daily_budget_micros. Responses omit the default.
+        daily_budget_micros: {type: integer, format: int64, minimum: 1, description: A hard limit on the bids of one day in time_zone}
+        time_zone:
+          type: string
+          default: UTC
+          description: An IANA name such as America/New_York, or a fixed offset such as UTC+05:30. Responses omit the default.
         targeting:
           type: object
           additionalProperties: false
@@ -1084,10 +1095,10 @@ components:
         api_frameworks: {$ref: "#/components/schemas/Codes", description: The AdCOM API Frameworks that the markup requires}
     SpendReport:
       type: object
-      description: spent + leased + in_doubt + available = budget, and presumed is a part of spent
+      description: spent + leased + in_doubt + available = budget, presumed is a part of spent, and available includes unreleased money
       required:
         [campaign_id, budget_micros, spent_micros, leased_micros, in_doubt_micros, available_micros, presumed_micros,
-         as_of, stale]
+         today_spent_micros, as_of, stale]
       properties:
         campaign_id: {type: string}
         budget_micros: {$ref: "#/components/schemas/Micros"}
@@ -1096,6 +1107,10 @@ components:
         in_doubt_micros: {$ref: "#/components/schemas/Micros"}
         available_micros: {$ref: "#/components/schemas/Micros"}
         presumed_micros: {$ref: "#/components/schemas/Micros"}
+        today_spent_micros: {$ref: "#/components/schemas/Micros", description: The spend that counts against the current day in time_zone}
+        expected_spent_micros:
+          $ref: "#/components/schemas/Micros"
+          description: Only with even pacing. What spent_micros would be with enough demand since the schedule's last change.
         as_of: {$ref: "#/components/schemas/Time"}
         stale: {type: boolean}
     Changes:
@@ -1137,8 +1152,8 @@ components:
             required: [code, message]
             properties:
               code:
-                enum: [paused, not_started, ended, exhausted, in_doubt, no_traffic, no_matching_requests, below_floor,
-                       outbid]
+                enum: [paused, not_started, ended, paced, daily_budget_reached, exhausted, in_doubt, no_traffic,
+                       no_matching_requests, below_floor, outbid]
               message: {type: string}
         budget_micros: {$ref: "#/components/schemas/Micros"}
         spent_micros: {$ref: "#/components/schemas/Micros"}
@@ -1168,6 +1183,7 @@ components:
                   rule: {type: string, description: A rule of restrictions.md}
                   description: {type: string}
                   impressions: {type: integer}
+                  list_id: {type: string, description: The first list of excluded_list_ids that excluded the campaign}
     Floor:
       type: object
       required: [host_count, zone_count]

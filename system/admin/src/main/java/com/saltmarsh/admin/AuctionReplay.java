@@ -1,5 +1,10 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.campaign.Exclusions;
+import com.saltmarsh.campaign.Targeting;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.saltmarsh.auction.CampaignExplainer;
 import com.saltmarsh.auction.CampaignExplainer.Decision;
 import com.saltmarsh.auction.CampaignExplainer.Winner;
@@ -47,8 +52,8 @@ final class AuctionReplay {
             @Nullable Long lowestWinningPriceMicros,
             List<Exclusion> exclusions) {}
 
-    /** The number of impressions from which one rule excluded the campaign. */
-    record Exclusion(String rule, String description, int impressions) {}
+    /** The number of impressions from which one rule, or one list of that rule, excluded the campaign. */
+    record Exclusion(String rule, String description, int impressions, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String listId) {}
 
     private final CampaignTable campaigns;
     private final ReplayIndex replayIndex;
@@ -56,6 +61,10 @@ final class AuctionReplay {
     private final CampaignExplainer explainer;
 
     private final Map<Rule, Integer> exclusionCounts = new EnumMap<>(Rule.class);
+    /** For each list, an explainer of the campaign with only that list. */
+    private final Map<String, CampaignExplainer> listExplainers = new LinkedHashMap<>();
+
+    private final Map<String, Integer> listCounts = new LinkedHashMap<>();
     private final Map<Integer, Campaign> decodedWinners = new HashMap<>();
     private @Nullable CampaignIndex catalogIndex;
     private int impressionCount;
@@ -78,6 +87,10 @@ final class AuctionReplay {
                     ListCodec.toListId(definition.id()), (_, _) -> ListCodec.decodeSet(definition.matchingBytes()));
         }
         explainer = new CampaignExplainer(campaign, listsById);
+        for (String listId : campaign.targeting().exclusions().listIds()) {
+            Targeting targeting = campaign.targeting().withExclusions(new Exclusions(List.of(), List.of(), List.of(), List.of(listId)));
+            listExplainers.put(listId, new CampaignExplainer(campaign.withTargeting(targeting), listsById));
+        }
     }
 
     static Result replayRequests(
@@ -123,10 +136,20 @@ final class AuctionReplay {
             } else if (decision.violation() == Rule.FLOOR) {
                 belowFloorCount++;
                 lowestFloorMicros = Math.min(lowestFloorMicros, decision.priceMicros());
+            } else if (decision.violation() == Rule.EXCLUDED_LIST_IDS) {
+                listCounts.merge(findExcludingList(request, impressionIndex), 1, Integer::sum);
             } else {
                 exclusionCounts.merge(decision.violation(), 1, Integer::sum);
             }
         }
+    }
+
+    private String findExcludingList(BidRequest request, int impressionIndex) {
+        return listExplainers.entrySet().stream()
+                .filter(entry -> entry.getValue().evaluateRequest(request).get(impressionIndex).violation() == Rule.EXCLUDED_LIST_IDS)
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void countBid(long priceMicros, long winningPriceMicros) {
@@ -140,11 +163,15 @@ final class AuctionReplay {
     }
 
     private List<Exclusion> listExclusions() {
-        return exclusionCounts.entrySet().stream()
-                .map(entry ->
-                        new Exclusion(entry.getKey().getCode(), entry.getKey().getDescription(), entry.getValue()))
-                .sorted(Comparator.comparingInt(Exclusion::impressions).reversed())
-                .toList();
+        List<Exclusion> exclusions = new ArrayList<>();
+        exclusionCounts.forEach((rule, count) -> exclusions.add(new Exclusion(rule.getCode(), rule.getDescription(), count, null)));
+        listCounts.forEach((listId, count) -> exclusions.add(new Exclusion(
+                Rule.EXCLUDED_LIST_IDS.getCode(),
+                "the list %s has the request's value, the request has none, or the list is deleted".formatted(listId),
+                count,
+                listId)));
+        exclusions.sort(Comparator.comparingInt(Exclusion::impressions).reversed());
+        return exclusions;
     }
 
     private CampaignIndex getCatalogIndex() {

@@ -117,10 +117,14 @@ final class BindingWaiter {
                 outcome == Outcome.UNDONE ? 0 : state.definition().activeUntilMillis());
         // A pause is the earliest end time, so this also covers every edit that shortens a campaign.
         boolean mayCellBidLonger = campaigns.getEarlierEndMillis(index) > Math.max(endMillis, passedMillis - 1);
+        // A lower daily budget or schedule is never undone. A paused campaign needs neither until it is resumed.
+        boolean isReleasePending = campaigns.getAccounts().isPaced(index)
+                && !campaigns.getDefinition(index).isPaused()
+                && campaigns.getAccounts().getPendingDecreaseMicros(index) > 0;
         boolean isStopPending = state.definition().isList()
                 ? !isConfirmedByAllCells(ledger, index)
                 : (mayCellBidLonger || update.hasExclusions()) && !ledger.isDefinitionBound(index);
-        return new Progress(state, outcome, isStopPending, update.hasExclusions());
+        return new Progress(state, outcome, isStopPending || isReleasePending, update.hasExclusions());
     }
 
     /** A list concerns every cell, whichever campaigns' money it holds. */

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** Searches, sorts and sums campaigns. Each query scans a private copy of the ledger, so the ledger's thread only copies page pointers. */
 final class CampaignList {
     private static final String[] SORT_KEYS = Stream.of(
-                    "created", "name", "spent", "spend_rate", "budget", "budget_used", "end_time")
+                    "created", "name", "spent", "spend_rate", "budget", "budget_used", "pace", "end_time")
             .flatMap(key -> Stream.of(key, "-" + key))
             .toArray(String[]::new);
 
@@ -174,6 +174,7 @@ final class CampaignList {
                 case "spend_rate" -> compareBy(delivery::getMicrosPerSecond);
                 case "budget" -> compareBy(delivery::getBudgetMicros);
                 case "budget_used" -> (first, second) -> Double.compare(getUsedShare(first), getUsedShare(second));
+                case "pace" -> (first, second) -> Double.compare(delivery.computePace(first), delivery.computePace(second));
                 case "end_time" -> compareBy(index -> getSummary(index).endMillis());
                 default -> Integer::compare;
             };

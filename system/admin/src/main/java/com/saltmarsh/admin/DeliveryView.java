@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import com.saltmarsh.protocol.ledger.PacingStatus;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.protocol.ledger.Accounts;
@@ -19,6 +20,7 @@ record DeliveryView(Accounts accounts, long[] earlierSpentMicros, long intervalN
         PAUSED,
         EXHAUSTED,
         NOT_STARTED,
+        DAILY_BUDGET_REACHED,
         ACTIVE;
 
         String getLabel() {
@@ -56,7 +58,20 @@ record DeliveryView(Accounts accounts, long[] earlierSpentMicros, long intervalN
         if (isExhausted(index, campaign)) {
             return State.EXHAUSTED;
         }
-        return nowMillis < campaign.startMillis() ? State.NOT_STARTED : State.ACTIVE;
+        if (nowMillis < campaign.startMillis()) {
+            return State.NOT_STARTED;
+        }
+        // An even campaign with demand waits for its next release most of the time, so that is no state.
+        return accounts.isPaced(index)
+                        && accounts.getPacingStatus(index, campaign.bidPriceMicros()).limit() == PacingStatus.Limit.DAILY_BUDGET_REACHED
+                ? State.DAILY_BUDGET_REACHED
+                : State.ACTIVE;
+    }
+
+    /** Returns the spend as a share of the schedule's, or 1 while no spend is expected. */
+    double computePace(int index) {
+        long expectedMicros = accounts.isEven(index) ? accounts.getPacingStatus(index, 0).expectedSpentMicros().orElse(0) : 0;
+        return expectedMicros == 0 ? 1 : (double) getSpentMicros(index) / expectedMicros;
     }
 
     ObjectNode describeDelivery(int index, CampaignSummary campaign, boolean isStale) {
@@ -64,6 +79,9 @@ record DeliveryView(Accounts accounts, long[] earlierSpentMicros, long intervalN
                 .objectNode()
                 .put("state", getState(index, campaign).getLabel())
                 .put("spent_micros", getSpentMicros(index));
+        PacingStatus pacing = accounts.getPacingStatus(index, 0);
+        description.put("today_spent_micros", pacing.todaySpentMicros());
+        pacing.expectedSpentMicros().ifPresent(micros -> description.put("expected_spent_micros", micros));
         if (isStale) {
             description.put("stale", true);
         } else if (intervalNanos > 0) {

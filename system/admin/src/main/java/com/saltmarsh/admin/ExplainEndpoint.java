@@ -1,5 +1,11 @@
 package com.saltmarsh.admin;
 
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.time.ZoneId;
+import com.saltmarsh.campaign.TimeZones;
+import com.saltmarsh.campaign.Pacing;
+import com.saltmarsh.protocol.ledger.PacingStatus;
 import static com.saltmarsh.campaign.Dollars.CPM;
 import static com.saltmarsh.campaign.Dollars.TOTAL;
 
@@ -31,6 +37,7 @@ final class ExplainEndpoint {
             boolean stale,
             AuctionReplay.Result sample) {}
 
+    private static final DateTimeFormatter LOCAL_TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss VV", Locale.ROOT);
     private static final Duration INDEX_TTL = Duration.ofMinutes(10);
 
     private final WalletAccess wallet;
@@ -70,8 +77,12 @@ final class ExplainEndpoint {
                 AuctionReplay.replayRequests(requests, ledger.getCampaigns(), replayIndex, campaign, nowMillis);
         List<Reason> reasons = new ArrayList<>();
         addScheduleReasons(campaign, Instant.ofEpochMilli(nowMillis), reasons);
-        addBudgetReasons(
-                Objects.requireNonNullElse(sample.lowestPriceMicros(), campaign.bidPriceMicros()), report, reasons);
+        long priceMicros = Objects.requireNonNullElse(sample.lowestPriceMicros(), campaign.bidPriceMicros());
+        // Nothing is released outside the flight or during a pause.
+        if (reasons.isEmpty()) {
+            addPacingReason(campaign, priceMicros, ledger.getCampaigns().getAccounts().getPacingStatus(index, priceMicros), reasons);
+        }
+        addBudgetReasons(priceMicros, report, reasons);
         addTrafficReasons(campaign, sample, reasons);
         var explanation = new Explanation(
                 campaign.id(),
@@ -95,6 +106,35 @@ final class ExplainEndpoint {
         if (campaign.endTime() != null && !now.isBefore(campaign.endTime())) {
             reasons.add(new Reason("ended", "It ended at %s; the time is %s.".formatted(campaign.endTime(), now)));
         }
+    }
+
+    private static void addPacingReason(Campaign campaign, long priceMicros, PacingStatus status, List<Reason> reasons) {
+        Pacing pacing = campaign.pacing();
+        String nextRelease = status.nextReleaseMillis() == Long.MAX_VALUE || (pacing.hasDailyBudget() && pacing.dailyBudgetMicros() < priceMicros)
+                ? ""
+                : " It can bid again at %s.".formatted(formatLocalTime(status.nextReleaseMillis(), pacing.timeZone()));
+        switch (status.limit()) {
+            case NONE -> {}
+            case PACED ->
+                reasons.add(new Reason(
+                        "paced",
+                        "It has used the money that even pacing has released so far, and one bid costs $%s.%s"
+                                .formatted(TOTAL.formatMicros(priceMicros), nextRelease)));
+            case DAILY_BUDGET_REACHED ->
+                reasons.add(new Reason(
+                        "daily_budget_reached",
+                        "$%s of the $%s daily budget is spent today, and one bid costs $%s.%s"
+                                .formatted(
+                                        TOTAL.formatMicros(status.todaySpentMicros()),
+                                        TOTAL.formatMicros(pacing.dailyBudgetMicros()),
+                                        TOTAL.formatMicros(priceMicros),
+                                        nextRelease)));
+        }
+    }
+
+    private static String formatLocalTime(long epochMillis, String zoneName) {
+        ZoneId zone = TimeZones.resolveZone(zoneName);
+        return LOCAL_TIME.format(Instant.ofEpochSecond(Math.ceilDiv(epochMillis, 1_000)).atZone(zone));
     }
 
     private static void addBudgetReasons(long priceMicros, SpendReport report, List<Reason> reasons) {

@@ -15,7 +15,7 @@ final class ReplayIndex {
     private final CampaignIndex index = new CampaignIndex(0);
     private final LongColumn revisions = new LongColumn();
 
-    /** Returns the index with the definitions and the remaining budgets of {@code campaigns}. */
+    /** Returns the index with the definitions and the released and unspent money of {@code campaigns}. */
     CampaignIndex update(CampaignTable campaigns) {
         Accounts accounts = campaigns.getAccounts();
         for (int campaignIndex = 0; campaignIndex < campaigns.size(); campaignIndex++) {
@@ -29,8 +29,7 @@ final class ReplayIndex {
                 }
                 revisions.set(campaignIndex, entry.revision());
             }
-            long unspentMicros =
-                    accounts.getAvailableMicros(campaignIndex) + accounts.get(campaignIndex, Accounts.Field.LEASED);
+            long unspentMicros = accounts.getReleasedUnspentMicros(campaignIndex);
             index.setRefusedPrice(
                     campaignIndex, RefusedPrice.computeRefusedPrice(unspentMicros, definition.maxPriceMicros()));
         }

@@ -186,6 +186,10 @@ final class SpendEndpoints {
             output.writeNumberField("in_doubt_micros", report.inDoubtMicros());
             output.writeNumberField("available_micros", report.availableMicros());
             output.writeNumberField("presumed_micros", report.presumedMicros());
+            output.writeNumberField("today_spent_micros", report.todaySpentMicros());
+            if (report.expectedSpentMicros().isPresent()) {
+                output.writeNumberField("expected_spent_micros", report.expectedSpentMicros().getAsLong());
+            }
             output.writeStringField("as_of", asOf);
         }
         output.writeBooleanField("stale", isStale);

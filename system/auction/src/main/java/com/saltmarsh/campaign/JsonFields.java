@@ -81,7 +81,7 @@ final class JsonFields {
     long readLimit(String name) {
         long value = readLong(name, -1);
         if (value == 0 || (value < 0 && object.path(name).longValue() < 0)) {
-            addError(name, object.path(name), "must be positive; omit the field for no limit");
+            addError(name, object.path(name), "must be positive; omit it or leave it empty for no limit");
         }
         return Math.max(value, 0);
     }

@@ -59,10 +59,17 @@ public final class TimeZones {
         }
     }
 
+    /** Returns the zone in which to read a campaign's local times: UTC if {@code text} is empty, or is no zone, which validation reports. */
+    public static ZoneId resolveZone(String text) {
+        String name = text.isEmpty() ? null : normalizeName(text);
+        return name == null ? ZoneId.of(UTC) : ZoneId.of(name);
+    }
+
     /** Returns the rule that {@code text} breaks, with the zone that it probably means. */
     static String describeRule(String text) {
         String rule = "must be an IANA time zone, such as America/New_York, or a fixed offset, such as UTC+05:30";
-        String key = toKey(text);
+        // Windows and ad platforms show zones as "(UTC-05:00) Eastern Time".
+        String key = toKey(text.replaceFirst("^\\(.*?\\)", ""));
         String city = key.substring(key.lastIndexOf('/') + 1);
         String abbreviation = key.replaceFirst("(_standard|_daylight)?_time.*", "");
         return ABBREVIATIONS.entrySet().stream()

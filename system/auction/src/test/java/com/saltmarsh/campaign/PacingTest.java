@@ -68,14 +68,14 @@ class PacingTest {
     @CsvSource(delimiter = '|', textBlock = """
             "pacing": "even"                     | pacing: value=even needs end_time or a daily budget
             "pacing": "smooth"                   | must be one of [asap, even]
-            "daily_budget_micros": 0             | daily_budget_micros: value=0 must be positive; omit the field
+            "daily_budget_micros": 0             | daily_budget_micros: value=0 must be positive; omit it
             "daily_budget_micros": -1            | daily_budget_micros: value=-1 must be positive
             "daily_budget_micros": "5"           | daily_budget_micros: value="5" must be a 64-bit integer
             "time_zone": "UTC+19"                | time_zone: value="UTC+19" must be an IANA time zone
             "time_zone": ""                      | must be an IANA time zone
             "time_zone": 2                       | time_zone: value=2 must be a string
             "time_zone": "PST"                   | did you mean America/Los_Angeles?
-            "time_zone": "Eastern Standard Time" | did you mean America/New_York?
+            "time_zone": "(UTC-05:00) Eastern Time (US & Canada)" | did you mean America/New_York?
             "time_zone": "Sao Paulo"             | did you mean America/Sao_Paulo?
             "time_zone": "Asia/Berlin"           | did you mean Europe/Berlin?
             """)

@@ -27,6 +27,8 @@ final class CampaignEditCommands {
                 "Examples:",
                 "  saltmarsh campaign create spring-sale --advertiser acme --budget 500 \\",
                 "    --bid-cpm 2.50 --countries US,CA --size 300x250 --markup '<b>Sale</b>'",
+                "  saltmarsh campaign create march --file march.json --budget 3100 --pacing even \\",
+                "    --time-zone America/New_York --start-time 2027-03-01 --end-time 2027-03-31",
                 "  saltmarsh campaign create trailer --file video-campaign.json"
             })
     static final class Create extends SingleCampaignCommand {

@@ -1,5 +1,7 @@
 package com.saltmarsh.cli;
 
+import com.saltmarsh.campaign.TimeZones;
+import java.time.ZoneId;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -48,6 +50,21 @@ final class CampaignFieldOptions {
     @Option(names = "--budget", paramLabel = "USD", description = "The total budget.")
     private @Nullable String budget;
 
+    @Option(names = "--daily-budget", paramLabel = "USD", description = "A hard limit on the bids of one day in --time-zone.")
+    private @Nullable String dailyBudget;
+
+    @Option(
+            names = "--pacing",
+            paramLabel = "MODE",
+            description = "asap, or even, which spreads the budget until --end-time and the daily budget over the day. Default: asap.")
+    private @Nullable String pacing;
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            description = "Of the day, and of times without an offset, such as America/New_York. Default: UTC.")
+    private @Nullable String timeZone;
+
     @Option(names = "--bid-cpm", paramLabel = "USD", description = "The price of 1000 impressions.")
     private @Nullable String bidCpm;
 
@@ -57,7 +74,7 @@ final class CampaignFieldOptions {
     @Option(
             names = "--start-time",
             paramLabel = "TIME",
-            description = "Such as 2027-01-31 (00:00 UTC) or 2027-01-31T18:00:00Z.")
+            description = "Such as 2027-01-31 (00:00 in --time-zone) or 2027-01-31T18:00:00Z.")
     private @Nullable String startTime;
 
     @Option(names = "--end-time", paramLabel = "TIME", description = "As --start-time. A date alone includes that day.")
@@ -191,9 +208,13 @@ final class CampaignFieldOptions {
         setField(patch, "budget_micros", "--budget", budget, Dollars.TOTAL::parseMicros);
         setField(patch, "bid_price_micros", "--bid-cpm", bidCpm, Dollars.CPM::parseMicros);
         setField(patch, "max_bid_price_micros", "--max-bid-cpm", maxBidCpm, Dollars.CPM::parseMicros);
-        setField(patch, "start_time", "--start-time", startTime, CampaignFieldOptions::parseStartTime);
-        setField(patch, "end_time", "--end-time", endTime, CampaignFieldOptions::parseEndTime);
+        setField(patch, "daily_budget_micros", "--daily-budget", dailyBudget, Dollars.TOTAL::parseMicros);
+        setField(patch, "pacing", "--pacing", pacing, text -> text);
+        setField(patch, "time_zone", "--time-zone", timeZone, text -> text);
         ObjectNode result = CampaignPatch.applyPatch(campaign, patch);
+        ZoneId zone = TimeZones.resolveZone(result.path("time_zone").asText(""));
+        setField(result, "start_time", "--start-time", startTime, text -> TimeParser.parseSingleInterval(text, zone).start().toString());
+        setField(result, "end_time", "--end-time", endTime, text -> TimeParser.parseSingleInterval(text, zone).end().toString());
         ObjectNode targeting = result.withObjectProperty("targeting");
         setField(targeting, "deal_ids", "--deal-ids", dealIds, CampaignFieldOptions::splitList);
         setField(targeting, "countries", "--countries", countries, CampaignFieldOptions::splitList);
@@ -305,13 +326,7 @@ final class CampaignFieldOptions {
         }
     }
 
-    private static String parseEndTime(String text) {
-        return TimeParser.parseSingleInterval(text).end().toString();
-    }
-
-    private static String parseStartTime(String text) {
-        return TimeParser.parseSingleTime(text).toString();
-    }
+    
 
     private static List<String> splitList(String text) {
         if (text.replace(',', ' ').isBlank()) {

@@ -26,9 +26,15 @@ final class CampaignQueryCommands {
         @Option(names = "--status", paramLabel = "STATUS", description = "Only active or only paused campaigns.")
         private @Nullable String status;
 
+        @Option(names = "--state", paramLabel = "STATE", description = "Only campaigns with this STATUS in 'campaign list'.")
+        private @Nullable String state;
+
+        @Option(names = "--search", paramLabel = "WORDS", description = "Only campaigns with each word in their name, id or advertiser.")
+        private @Nullable String search;
+
         String formatParameters() {
             return AdminApiCommand.formatParameter("advertiser_id", advertiserId)
-                    + AdminApiCommand.formatParameter("status", status);
+                    + AdminApiCommand.formatParameter("status", status) + AdminApiCommand.formatParameter("state", state) + AdminApiCommand.formatParameter("search", search);
         }
     }
 
@@ -46,21 +52,28 @@ final class CampaignQueryCommands {
     @Command(
             name = "list",
             description = {
-                "List campaigns in order of creation, with their spend rate over the last 10 s.",
-                "STATUS is active, not_started, exhausted, paused or ended. --status selects by the stored status, so active includes all that are not paused."
+                "List campaigns with their spend rate over the last 10 s.",
+                "STATUS is active, not_started, daily_budget_reached, exhausted, paused or ended. --status selects by the stored status, so active includes all that are not paused.",
+ "EXPECTED is the spend that an even schedule has reached. TODAY is the spend of the campaign's local day."
             },
             footer = {"", "Example:", "  saltmarsh campaign list --advertiser acme --status paused --all"})
     static final class ListAll extends AdminApiCommand {
         @Mixin
         private FilterOptions filter;
 
+        @Option(
+                names = "--sort",
+                paramLabel = "KEY",
+                description = "created, name, spent, spend_rate, budget, budget_used, pace (furthest behind the schedule first) or end_time; --sort=-KEY descends. Default: created.")
+        private @Nullable String sort;
+
         @Mixin
         private PageOptions pages;
 
         @Override
         void runCommand(AdminClient client) throws IOException {
-            var table = new TextTable("ID", "ADVERTISER", "STATUS", "BUDGET", "SPENT", "RATE", "BID");
-            pages.readEntries(client, "/v1/campaigns", filter.formatParameters(), "campaigns", (campaign, page) -> {
+            var table = new TextTable("ID", "ADVERTISER", "STATUS", "BUDGET", "SPENT", "EXPECTED", "TODAY", "RATE", "BID");
+            pages.readEntries(client, "/v1/campaigns", filter.formatParameters() + formatParameter("sort", sort), "campaigns", (campaign, page) -> {
                 JsonNode delivery =
                         page.path("delivery").path(campaign.path("id").asText());
                 if (isJson) {
@@ -75,6 +88,9 @@ final class CampaignQueryCommands {
                         formatDollars(campaign.path("budget_micros")),
                         formatDollars(delivery.path("spent_micros"))
                                 + (delivery.path("stale").asBoolean() ? " (stale)" : ""),
+                        CampaignText.formatAmount(delivery, "expected_spent_micros"),
+                        formatDollars(delivery.path("today_spent_micros"))
+                                + (campaign.has("daily_budget_micros") ? " of " + formatDollars(campaign.path("daily_budget_micros")) : ""),
                         rate.isMissingNode() ? "-" : formatDollars(rate) + "/s",
                         formatCpm(campaign.path("bid_price_micros")));
             });

@@ -15,6 +15,11 @@ final class CampaignText {
         return "$" + Dollars.TOTAL.formatMicros(micros.asLong());
     }
 
+    /** Returns a dash if {@code parent} lacks {@code field}. */
+    static String formatAmount(JsonNode parent, String field) {
+        return parent.has(field) ? formatDollars(parent.path(field)) : "-";
+    }
+
     static String formatCpm(JsonNode micros) {
         return "$" + Dollars.CPM.formatMicros(micros.asLong()) + " CPM";
     }

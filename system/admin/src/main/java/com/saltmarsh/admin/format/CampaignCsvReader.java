@@ -1,5 +1,8 @@
 package com.saltmarsh.admin.format;
 
+import com.saltmarsh.campaign.TimeZones;
+import java.time.ZoneOffset;
+import java.time.ZoneId;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -43,12 +46,15 @@ public final class CampaignCsvReader {
     /** The cells that have an error. The concurrent readers of one file share this set. */
     private final Set<CellAddress> invalidCells;
 
+    /** Of the one campaign that this reader reads. */
+    private ZoneId zone = ZoneOffset.UTC;
+
     private CampaignCsvReader(String text, SubmissionParser submissions) {
         this.submissions = submissions;
         batch = new CampaignBatch();
         table = new CsvTable(text, batch);
         amounts = new AmountParser(
-                table.collectCells(CsvColumn.BUDGET_USD, CsvColumn.BID_CPM_USD, CsvColumn.MAX_BID_CPM_USD));
+                table.collectCells(CsvColumn.BUDGET_USD, CsvColumn.DAILY_BUDGET_USD, CsvColumn.BID_CPM_USD, CsvColumn.MAX_BID_CPM_USD));
         times = new TimeParser(table.collectCells(CsvColumn.START_TIME, CsvColumn.END_TIME));
         invalidCells = ConcurrentHashMap.newKeySet();
     }
@@ -125,6 +131,9 @@ public final class CampaignCsvReader {
         ObjectNode campaign = existingCampaign == null ? JSON.objectNode() : CampaignJson.toTree(existingCampaign);
         List<CsvColumn> creativeColumns = new ArrayList<>();
         for (CsvColumn column : table.getColumns()) {
+            if (column.type == CsvColumn.Type.START_TIME || column.type == CsvColumn.Type.END_TIME) {
+                zone = TimeZones.resolveZone(campaign.path(CsvColumn.TIME_ZONE.fieldName).asText(""));
+            }
             switch (column.parent) {
                 case CAMPAIGN -> campaign.set(column.fieldName, parseSharedCell(rows, column));
                 case TARGETING ->
@@ -240,8 +249,8 @@ public final class CampaignCsvReader {
                 case DOLLARS -> JSON.numberNode(amounts.parseMicros(cell, Dollars.TOTAL));
                 case CPM -> JSON.numberNode(amounts.parseMicros(cell, Dollars.CPM));
                 case START_TIME ->
-                    JSON.textNode(times.parseInterval(cell).start().toString());
-                case END_TIME -> JSON.textNode(times.parseInterval(cell).end().toString());
+                    JSON.textNode(times.parseInterval(cell, zone).start().toString());
+                case END_TIME -> JSON.textNode(times.parseInterval(cell, zone).end().toString());
             };
         } catch (IllegalArgumentException exception) {
             // Earlier releases exported some ambiguous cells, and an unedited export must import.

@@ -13,8 +13,12 @@ enum CsvColumn {
     SEAT(Parent.CAMPAIGN, "seat", Type.TEXT),
     STATUS(Parent.CAMPAIGN, "status", Type.TEXT),
     BUDGET_USD(Parent.CAMPAIGN, "budget_micros", Type.DOLLARS),
+    DAILY_BUDGET_USD(Parent.CAMPAIGN, "daily_budget_micros", Type.DOLLARS),
+    PACING(Parent.CAMPAIGN, "pacing", Type.TEXT),
     BID_CPM_USD(Parent.CAMPAIGN, "bid_price_micros", Type.CPM),
     MAX_BID_CPM_USD(Parent.CAMPAIGN, "max_bid_price_micros", Type.CPM),
+    /** Precedes the times, which are read in it. */
+    TIME_ZONE(Parent.CAMPAIGN, "time_zone", Type.TEXT),
     START_TIME(Parent.CAMPAIGN, "start_time", Type.START_TIME, "start_date"),
     END_TIME(Parent.CAMPAIGN, "end_time", Type.END_TIME, "end_date"),
     DEAL_IDS(Parent.TARGETING, "deal_ids", Type.TEXT_LIST),
@@ -92,6 +96,7 @@ enum CsvColumn {
                 switch (this) {
                     case ID, VERSION -> null;
                     case BUDGET_USD -> CampaignField.BUDGET;
+                    case DAILY_BUDGET_USD -> CampaignField.DAILY_BUDGET;
                     case BID_CPM_USD, MAX_BID_CPM_USD -> CampaignField.PRICES;
                     case START_TIME, END_TIME -> CampaignField.SCHEDULE;
                     case EXCLUDED_DOMAINS, EXCLUDED_COUNTRIES, EXCLUDED_SEGMENTS, EXCLUDED_LIST_IDS ->

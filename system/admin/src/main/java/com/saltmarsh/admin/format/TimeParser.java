@@ -1,7 +1,7 @@
 package com.saltmarsh.admin.format;
 
+import java.time.ZoneId;
 import java.text.ParsePosition;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses the times of one file as a spreadsheet formats them. A time without an offset is in UTC, and a date alone is
+ * Parses the times of one file as a spreadsheet formats them. A time without an offset is in the caller's zone, and a date alone is
  * that whole day. {@code 1/2/2027} has two readings, so the file's other dates decide the field order.
  */
 public final class TimeParser {
@@ -51,11 +51,40 @@ public final class TimeParser {
     /** The times that a text covers: a whole day for a date alone, and otherwise one instant. */
     public record Interval(Instant start, Instant end) {}
 
+    /** What a text states. {@code time} is null for a date alone. */
+    private record Reading(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffset offset) {
+        Interval resolveInterval(ZoneId defaultZone) {
+            ZoneId zone = Objects.requireNonNullElse(offset, defaultZone);
+            if (time == null) {
+                Instant start = date.atStartOfDay(zone).toInstant();
+                if (start.isAfter(MAX_TIME)) {
+                    return new Interval(start, start);
+                }
+                Instant end = date.plusDays(1).atStartOfDay(zone).toInstant();
+                return new Interval(start, end.isAfter(MAX_TIME) ? MAX_TIME : end);
+            }
+            List<ZoneOffset> offsets = zone.getRules().getValidOffsets(date.atTime(time));
+            if (offsets.size() != 1) {
+                throw new IllegalArgumentException("%s in time_zone=%s, because the clocks change; add an offset, such as %sT%s%s"
+                        .formatted(
+                                offsets.isEmpty() ? "does not exist" : "occurs twice",
+                                zone,
+                                date,
+                                time,
+                                zone.getRules().getOffset(date.atTime(time))));
+            }
+            Instant instant = date.atTime(time).toInstant(offsets.getFirst());
+            return new Interval(instant, instant);
+        }
+
+        Instant getUtcStart() {
+            return resolveInterval(ZoneOffset.UTC).start();
+        }
+    }
+
     /** The meanings of one text under each field order. They are equal for an unambiguous format. */
     private record Readings(
-            @Nullable Interval monthFirst,
-            @Nullable Interval dayFirst,
-            @Nullable Interval yearFirst) {}
+            @Nullable Reading monthFirst, @Nullable Reading dayFirst, @Nullable Reading yearFirst) {}
 
     private final Map<String, Readings> readingsByText = new HashMap<>();
     private final boolean usesMonthFirst;
@@ -75,24 +104,28 @@ public final class TimeParser {
 
     /** Parses a time that has no context, or throws {@link IllegalArgumentException} with the broken rule. */
     public static Instant parseSingleTime(String text) {
-        return parseSingleInterval(text).start();
+        return parseSingleInterval(text, ZoneOffset.UTC).start();
     }
 
-    public static Interval parseSingleInterval(String text) {
-        return new TimeParser(Set.of(text)).parseInterval(text);
+    public static Interval parseSingleInterval(String text, ZoneId zone) {
+        return new TimeParser(Set.of(text)).parseInterval(text, zone);
     }
 
     /** {@code text} must be one of the constructor's cells. */
-    Interval parseInterval(String text) {
+    Interval parseInterval(String text, ZoneId zone) {
+        return selectReading(text).resolveInterval(zone);
+    }
+
+    private Reading selectReading(String text) {
         Readings readings = Objects.requireNonNull(readingsByText.get(text));
-        Interval monthFirst = readings.monthFirst();
-        Interval dayFirst = readings.dayFirst();
+        Reading monthFirst = readings.monthFirst();
+        Reading dayFirst = readings.dayFirst();
         if (monthFirst == null) {
             if (dayFirst == null) {
                 throw new IllegalArgumentException(
                         "must be a date or time, such as 2027-01-31 or 2027-01-31T18:00:00Z");
             }
-            Interval yearFirst = readings.yearFirst();
+            Reading yearFirst = readings.yearFirst();
             if (yearFirst != null && !yearFirst.equals(dayFirst) && !usesYearLast) {
                 throw createAmbiguityError(yearFirst, dayFirst);
             }
@@ -107,39 +140,31 @@ public final class TimeParser {
         return usesMonthFirst ? monthFirst : dayFirst;
     }
 
-    private static IllegalArgumentException createAmbiguityError(Interval first, Interval second) {
+    private static IllegalArgumentException createAmbiguityError(Reading first, Reading second) {
         return new IllegalArgumentException(
-                "can mean %s or %s; write it as year-month-day".formatted(first.start(), second.start()));
+                "can mean %s or %s; write it as year-month-day".formatted(first.getUtcStart(), second.getUtcStart()));
     }
 
     private static Readings parseReadings(String cell) {
         String text = SPACES.matcher(cell).replaceAll(" ");
-        Interval time = tryParse(text, UNAMBIGUOUS);
+        Reading time = tryParse(text, UNAMBIGUOUS);
         if (time != null) {
             return new Readings(time, time, time);
         }
-        Interval yearFirst = tryParse(text, YEAR_FIRST);
+        Reading yearFirst = tryParse(text, YEAR_FIRST);
         return new Readings(
                 tryParse(text, MONTH_FIRST),
                 tryParse(text, DAY_FIRST),
-                yearFirst == null || yearFirst.start().isBefore(MIN_YEAR_FIRST_TIME) ? null : yearFirst);
+                yearFirst == null || yearFirst.getUtcStart().isBefore(MIN_YEAR_FIRST_TIME) ? null : yearFirst);
     }
 
-    private static @Nullable Interval tryParse(String text, List<DateTimeFormatter> formatters) {
+    private static @Nullable Reading tryParse(String text, List<DateTimeFormatter> formatters) {
         for (DateTimeFormatter formatter : formatters) {
             // Unlike DateTimeFormatter.parse, this reports another format without the cost of an exception.
             var position = new ParsePosition(0);
             if (formatter.toFormat().parseObject(text, position) instanceof TemporalAccessor fields
                     && position.getIndex() == text.length()) {
-                LocalTime timeOfDay = fields.query(TemporalQueries.localTime());
-                Instant start = LocalDate.from(fields)
-                        .atTime(Objects.requireNonNullElse(timeOfDay, LocalTime.MIN))
-                        .toInstant(Objects.requireNonNullElse(fields.query(TemporalQueries.offset()), ZoneOffset.UTC));
-                if (timeOfDay != null || start.isAfter(MAX_TIME)) {
-                    return new Interval(start, start);
-                }
-                Instant end = start.plus(Duration.ofDays(1));
-                return new Interval(start, end.isAfter(MAX_TIME) ? MAX_TIME : end);
+                return new Reading(LocalDate.from(fields), fields.query(TemporalQueries.localTime()), fields.query(TemporalQueries.offset()));
             }
         }
         return null;

@@ -1,5 +1,6 @@
 package com.saltmarsh.admin.format;
 
+import com.saltmarsh.campaign.Pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.campaign.Campaign;
@@ -300,6 +301,32 @@ class CampaignCsvTest {
         assertThat(readCampaign("id,start_time,end_time\nsale,02/01/27,31/01/27")
                         .endTime())
                 .isEqualTo("2027-02-01T00:00:00Z");
+    }
+
+    @Test
+    void readsPacingAndLocalDates() {
+        Campaign campaign = readCampaign("""
+                Campaign ID;End Date;Start Date;Daily Budget (USD);Pacing;Timezone
+                sale;31.03.2027;01.03.2027 09:30;1.250,50;Even;america/new york""");
+
+        assertThat(campaign.pacing()).isEqualTo(new Pacing(Pacing.Mode.EVEN, 1_250_500_000, "America/New_York"));
+        assertThat(campaign.startTime()).isEqualTo("2027-03-01T14:30:00Z");
+        assertThat(campaign.endTime()).isEqualTo("2027-04-01T04:00:00Z");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            time_zone,end_time  | Europe/Berlin,2027-03-28 02:30 | end_time         | does not exist in time_zone=Europe/Berlin
+            time_zone,end_time  | Europe/Berlin,2027-10-31 02:30 | end_time         | add an offset, such as 2027-10-31T02:30+02:00
+            time_zone,end_time  | Berlin,2027-10-31              | time_zone        | did you mean Europe/Berlin?
+            pacing              | even                           | pacing           | needs end_time or a daily budget
+            daily_budget_usd    | 0.00                           | daily_budget_usd | leave it empty for no limit
+            """)
+    void namesColumnOfPacingError(String headers, String cells, String expectedColumn, String expectedMessage) {
+        assertThat(readBatch("id,%s\nsale,%s".formatted(headers, cells)).getErrors())
+                .singleElement()
+                .satisfies(error -> assertThat(error.field()).isEqualTo(expectedColumn))
+                .satisfies(error -> assertThat(error.message()).contains(expectedMessage));
     }
 
     @Test
