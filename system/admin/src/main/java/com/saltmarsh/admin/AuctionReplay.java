@@ -1,9 +1,5 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.campaign.Exclusions;
-import com.saltmarsh.campaign.Targeting;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.saltmarsh.auction.CampaignExplainer;
 import com.saltmarsh.auction.CampaignExplainer.Decision;
@@ -14,15 +10,19 @@ import com.saltmarsh.auction.Rule;
 import com.saltmarsh.auction.WorkLimitException;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.ExclusionSet;
+import com.saltmarsh.campaign.Exclusions;
 import com.saltmarsh.campaign.ListCodec;
+import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.openrtb.BidRequest;
 import com.saltmarsh.openrtb.BidRequestParser;
 import com.saltmarsh.openrtb.InvalidRequestException;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.model.CampaignDefinition;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,13 @@ final class AuctionReplay {
             List<Exclusion> exclusions) {}
 
     /** The number of impressions from which one rule, or one list of that rule, excluded the campaign. */
-    record Exclusion(String rule, String description, int impressions, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String listId) {}
+    record Exclusion(
+            String rule,
+            String description,
+            int impressions,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String listId) {}
 
     private final CampaignTable campaigns;
     private final ReplayIndex replayIndex;
@@ -88,7 +94,8 @@ final class AuctionReplay {
         }
         explainer = new CampaignExplainer(campaign, listsById);
         for (String listId : campaign.targeting().exclusions().listIds()) {
-            Targeting targeting = campaign.targeting().withExclusions(new Exclusions(List.of(), List.of(), List.of(), List.of(listId)));
+            Targeting targeting = campaign.targeting()
+                    .withExclusions(new Exclusions(List.of(), List.of(), List.of(), List.of(listId)));
             listExplainers.put(listId, new CampaignExplainer(campaign.withTargeting(targeting), listsById));
         }
     }
@@ -146,7 +153,11 @@ final class AuctionReplay {
 
     private String findExcludingList(BidRequest request, int impressionIndex) {
         return listExplainers.entrySet().stream()
-                .filter(entry -> entry.getValue().evaluateRequest(request).get(impressionIndex).violation() == Rule.EXCLUDED_LIST_IDS)
+                .filter(entry -> entry.getValue()
+                                .evaluateRequest(request)
+                                .get(impressionIndex)
+                                .violation()
+                        == Rule.EXCLUDED_LIST_IDS)
                 .map(Map.Entry::getKey)
                 .findFirst()
                 .orElseThrow();
@@ -164,7 +175,8 @@ final class AuctionReplay {
 
     private List<Exclusion> listExclusions() {
         List<Exclusion> exclusions = new ArrayList<>();
-        exclusionCounts.forEach((rule, count) -> exclusions.add(new Exclusion(rule.getCode(), rule.getDescription(), count, null)));
+        exclusionCounts.forEach(
+                (rule, count) -> exclusions.add(new Exclusion(rule.getCode(), rule.getDescription(), count, null)));
         listCounts.forEach((listId, count) -> exclusions.add(new Exclusion(
                 Rule.EXCLUDED_LIST_IDS.getCode(),
                 "the list %s has the request's value, the request has none, or the list is deleted".formatted(listId),

@@ -174,7 +174,8 @@ final class CampaignList {
                 case "spend_rate" -> compareBy(delivery::getMicrosPerSecond);
                 case "budget" -> compareBy(delivery::getBudgetMicros);
                 case "budget_used" -> (first, second) -> Double.compare(getUsedShare(first), getUsedShare(second));
-                case "pace" -> (first, second) -> Double.compare(delivery.computePace(first), delivery.computePace(second));
+                case "pace" ->
+                    (first, second) -> Double.compare(delivery.computePace(first), delivery.computePace(second));
                 case "end_time" -> compareBy(index -> getSummary(index).endMillis());
                 default -> Integer::compare;
             };

@@ -1,10 +1,10 @@
 package com.saltmarsh.admin;
 
-import com.saltmarsh.protocol.ledger.PacingStatus;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
+import com.saltmarsh.protocol.ledger.PacingStatus;
 import java.util.Locale;
 
 /**
@@ -63,14 +63,18 @@ record DeliveryView(Accounts accounts, long[] earlierSpentMicros, long intervalN
         }
         // An even campaign with demand waits for its next release most of the time, so that is no state.
         return accounts.isPaced(index)
-                        && accounts.getPacingStatus(index, campaign.bidPriceMicros()).limit() == PacingStatus.Limit.DAILY_BUDGET_REACHED
+                        && accounts.getPacingStatus(index, campaign.bidPriceMicros())
+                                        .limit()
+                                == PacingStatus.Limit.DAILY_BUDGET_REACHED
                 ? State.DAILY_BUDGET_REACHED
                 : State.ACTIVE;
     }
 
     /** Returns the spend as a share of the schedule's, or 1 while no spend is expected. */
     double computePace(int index) {
-        long expectedMicros = accounts.isEven(index) ? accounts.getPacingStatus(index, 0).expectedSpentMicros().orElse(0) : 0;
+        long expectedMicros = accounts.isEven(index)
+                ? accounts.getPacingStatus(index, 0).expectedSpentMicros().orElse(0)
+                : 0;
         return expectedMicros == 0 ? 1 : (double) getSpentMicros(index) / expectedMicros;
     }
 

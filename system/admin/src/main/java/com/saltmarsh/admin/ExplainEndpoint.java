@@ -1,24 +1,24 @@
 package com.saltmarsh.admin;
 
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
-import java.time.ZoneId;
-import com.saltmarsh.campaign.TimeZones;
-import com.saltmarsh.campaign.Pacing;
-import com.saltmarsh.protocol.ledger.PacingStatus;
 import static com.saltmarsh.campaign.Dollars.CPM;
 import static com.saltmarsh.campaign.Dollars.TOTAL;
 
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.Pacing;
+import com.saltmarsh.campaign.TimeZones;
 import com.saltmarsh.http.ApiJson;
 import com.saltmarsh.http.HttpExchange;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.LedgerView;
+import com.saltmarsh.protocol.ledger.PacingStatus;
 import com.saltmarsh.protocol.ledger.SpendReport;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -37,7 +37,8 @@ final class ExplainEndpoint {
             boolean stale,
             AuctionReplay.Result sample) {}
 
-    private static final DateTimeFormatter LOCAL_TIME = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss VV", Locale.ROOT);
+    private static final DateTimeFormatter LOCAL_TIME =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss VV", Locale.ROOT);
     private static final Duration INDEX_TTL = Duration.ofMinutes(10);
 
     private final WalletAccess wallet;
@@ -80,7 +81,11 @@ final class ExplainEndpoint {
         long priceMicros = Objects.requireNonNullElse(sample.lowestPriceMicros(), campaign.bidPriceMicros());
         // Nothing is released outside the flight or during a pause.
         if (reasons.isEmpty()) {
-            addPacingReason(campaign, priceMicros, ledger.getCampaigns().getAccounts().getPacingStatus(index, priceMicros), reasons);
+            addPacingReason(
+                    campaign,
+                    priceMicros,
+                    ledger.getCampaigns().getAccounts().getPacingStatus(index, priceMicros),
+                    reasons);
         }
         addBudgetReasons(priceMicros, report, reasons);
         addTrafficReasons(campaign, sample, reasons);
@@ -108,9 +113,11 @@ final class ExplainEndpoint {
         }
     }
 
-    private static void addPacingReason(Campaign campaign, long priceMicros, PacingStatus status, List<Reason> reasons) {
+    private static void addPacingReason(
+            Campaign campaign, long priceMicros, PacingStatus status, List<Reason> reasons) {
         Pacing pacing = campaign.pacing();
-        String nextRelease = status.nextReleaseMillis() == Long.MAX_VALUE || (pacing.hasDailyBudget() && pacing.dailyBudgetMicros() < priceMicros)
+        String nextRelease = status.nextReleaseMillis() == Long.MAX_VALUE
+                        || (pacing.hasDailyBudget() && pacing.dailyBudgetMicros() < priceMicros)
                 ? ""
                 : " It can bid again at %s.".formatted(formatLocalTime(status.nextReleaseMillis(), pacing.timeZone()));
         switch (status.limit()) {
@@ -134,7 +141,8 @@ final class ExplainEndpoint {
 
     private static String formatLocalTime(long epochMillis, String zoneName) {
         ZoneId zone = TimeZones.resolveZone(zoneName);
-        return LOCAL_TIME.format(Instant.ofEpochSecond(Math.ceilDiv(epochMillis, 1_000)).atZone(zone));
+        return LOCAL_TIME.format(
+                Instant.ofEpochSecond(Math.ceilDiv(epochMillis, 1_000)).atZone(zone));
     }
 
     private static void addBudgetReasons(long priceMicros, SpendReport report, List<Reason> reasons) {

@@ -188,7 +188,8 @@ final class SpendEndpoints {
             output.writeNumberField("presumed_micros", report.presumedMicros());
             output.writeNumberField("today_spent_micros", report.todaySpentMicros());
             if (report.expectedSpentMicros().isPresent()) {
-                output.writeNumberField("expected_spent_micros", report.expectedSpentMicros().getAsLong());
+                output.writeNumberField(
+                        "expected_spent_micros", report.expectedSpentMicros().getAsLong());
             }
             output.writeStringField("as_of", asOf);
         }

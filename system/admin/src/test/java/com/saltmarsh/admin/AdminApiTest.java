@@ -87,7 +87,8 @@ class AdminApiTest {
             wallet.applyReport(0, 0, 0);
         }
         assertThat(getDelivery())
-                .hasToString("{\"state\":\"exhausted\",\"spent_micros\":999999,\"today_spent_micros\":999999,\"spend_micros_per_second\":0}");
+                .hasToString(
+                        "{\"state\":\"exhausted\",\"spent_micros\":999999,\"today_spent_micros\":999999,\"spend_micros_per_second\":0}");
 
         var campaign = (ObjectNode) admin.getJson("/v1/campaigns/sale");
         campaign.put("budget_micros", 2_000_000)
@@ -106,7 +107,8 @@ class AdminApiTest {
         api.sampleSpend();
         wallet.advanceClock(2_001);
 
-        assertThat(getDelivery()).hasToString("{\"state\":\"active\",\"spent_micros\":0,\"today_spent_micros\":0,\"stale\":true}");
+        assertThat(getDelivery())
+                .hasToString("{\"state\":\"active\",\"spent_micros\":0,\"today_spent_micros\":0,\"stale\":true}");
     }
 
     @Test

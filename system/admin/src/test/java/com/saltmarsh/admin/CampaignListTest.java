@@ -68,7 +68,8 @@ class CampaignListTest extends AdminApiFixture {
         assertThat(page.at("/totals/budget_micros").asText()).isEqualTo("9223372036884775807");
         assertThat(page.at("/totals/campaign_count").asInt()).isEqualTo(2);
         assertThat(page.at("/totals/state_counts").toString())
-                .isEqualTo("{\"ended\":1,\"paused\":1,\"exhausted\":0,\"not_started\":0,\"daily_budget_reached\":0,\"active\":2}");
+                .isEqualTo(
+                        "{\"ended\":1,\"paused\":1,\"exhausted\":0,\"not_started\":0,\"daily_budget_reached\":0,\"active\":2}");
         assertThat(page.at("/campaigns/0").has("creatives")).isFalse();
     }
 

@@ -85,10 +85,14 @@ class ListApiTest extends AdminApiFixture {
     @Test
     void explainsExclusionByList() {
         putDomains("'" + DOMAIN + "'").expectStatus(201);
-        admin.sendRequest("PUT", "/v1/lists/other", "{\"type\": \"domains\", \"values\": [\"a.example\"]}").expectStatus(201);
-        admin.importCampaigns("?overwrite=true", "id,excluded_list_ids\nsale,other|unsafe\n", "text/csv").expectStatus(200);
+        admin.sendRequest("PUT", "/v1/lists/other", "{\"type\": \"domains\", \"values\": [\"a.example\"]}")
+                .expectStatus(201);
+        admin.importCampaigns("?overwrite=true", "id,excluded_list_ids\nsale,other|unsafe\n", "text/csv")
+                .expectStatus(200);
         wallet.requestSamples.add(ApiCaller.formatBidRequest(DOMAIN, "0").getBytes(UTF_8));
-        assertThat(admin.getJson("/v1/campaigns/sale/explain").at("/sample/exclusions/0").toString())
+        assertThat(admin.getJson("/v1/campaigns/sale/explain")
+                        .at("/sample/exclusions/0")
+                        .toString())
                 .contains("\"rule\":\"excluded_list_ids\"", "the list unsafe has", "\"list_id\":\"unsafe\"");
         putDomains("'other.example'", "If-Match", "*").expectStatus(200);
         assertThat(admin.getJson("/v1/campaigns/sale/explain")

@@ -38,9 +38,12 @@ class PacingApiTest extends AdminApiFixture {
         assertThat(report.path("available_micros").asLong()).isEqualTo(BUDGET_MICROS - 10_000);
         assertThat(report.has("expected_spent_micros")).isFalse();
         assertThat(listReasons("sale"))
-                .containsExactly("daily_budget_reached: $0.007501 of the $0.01 daily budget is spent today, and one bid costs $0.0025."
-                        + " It can bid again at 2027-01-16 00:00:00 America/New_York.");
-        assertThat(admin.getJson("/v1/campaigns?state=daily_budget_reached").at("/delivery/sale/today_spent_micros").asLong())
+                .containsExactly(
+                        "daily_budget_reached: $0.007501 of the $0.01 daily budget is spent today, and one bid costs $0.0025."
+                                + " It can bid again at 2027-01-16 00:00:00 America/New_York.");
+        assertThat(admin.getJson("/v1/campaigns?state=daily_budget_reached")
+                        .at("/delivery/sale/today_spent_micros")
+                        .asLong())
                 .isEqualTo(7_501);
         assertThat(admin.getJson("/v1/audit").at("/entries/0/changes").toString())
                 .isEqualTo("[{\"field\":\"daily_budget_micros\",\"old\":null,\"new\":10000}]");
@@ -54,11 +57,17 @@ class PacingApiTest extends AdminApiFixture {
 
         wallet.openCell(PRICE_MICROS);
         wallet.applyReport(PRICE_MICROS, 0, 0);
-        assertThat(listReasons("sale")).singleElement().asString().startsWith("paced:").endsWith("at 2027-01-15 08:00:03 UTC.");
+        assertThat(listReasons("sale"))
+                .singleElement()
+                .asString()
+                .startsWith("paced:")
+                .endsWith("at 2027-01-15 08:00:03 UTC.");
         assertThat(listReasons("cheap")).isEmpty();
 
         wallet.advanceClock(490_000);
-        assertThat(admin.getJson("/v1/campaigns/sale/spend?allow_stale=true").path("expected_spent_micros").asLong())
+        assertThat(admin.getJson("/v1/campaigns/sale/spend?allow_stale=true")
+                        .path("expected_spent_micros")
+                        .asLong())
                 .isEqualTo(BUDGET_MICROS / 2);
         assertThat(admin.getJson("/v1/campaigns?sort=-pace").path("campaigns").findValuesAsText("id"))
                 .containsSubsequence("cheap", "sale");
@@ -71,7 +80,11 @@ class PacingApiTest extends AdminApiFixture {
         editSaleAndBind("daily_budget_usd", "0.5");
         wallet.openCell(400_000);
 
-        assertThat(editSale("daily_budget_usd", "0.1").expectStatus(503).path("detail").asText()).contains("stays pending");
+        assertThat(editSale("daily_budget_usd", "0.1")
+                        .expectStatus(503)
+                        .path("detail")
+                        .asText())
+                .contains("stays pending");
 
         wallet.applyReport(0, 400_000, 0);
         editSaleAndBind("daily_budget_usd", "0.1");
@@ -95,7 +108,8 @@ class PacingApiTest extends AdminApiFixture {
         wallet.ledgerListener = ledger -> {
             long micros = ledger.getCampaigns().getAccounts().getPendingDecreaseMicros(0);
             if (micros > 0) {
-                wallet.applyCommand(new LeaderCommand.LowerBudgets(InMemoryWallet.createAmounts(micros), wallet.epochMillis));
+                wallet.applyCommand(
+                        new LeaderCommand.LowerBudgets(InMemoryWallet.createAmounts(micros), wallet.epochMillis));
             }
         };
         editSale(headers, cells).expectStatus(200);
@@ -104,14 +118,16 @@ class PacingApiTest extends AdminApiFixture {
 
     private void startDay(String zone) {
         Calendar.Day day = Calendar.SYSTEM.findDay(zone, wallet.epochMillis);
-        wallet.applyCommand(new LeaderCommand.StartDays(List.of(new ZoneDay(zone, day.startMillis(), day.endMillis(), 0))));
+        wallet.applyCommand(
+                new LeaderCommand.StartDays(List.of(new ZoneDay(zone, day.startMillis(), day.endMillis(), 0))));
     }
 
     private List<String> listReasons(String campaignId) {
         return admin.getJson("/v1/campaigns/%s/explain".formatted(campaignId))
                 .path("reasons")
                 .valueStream()
-                .map(reason -> reason.path("code").asText() + ": " + reason.path("message").asText())
+                .map(reason -> reason.path("code").asText() + ": "
+                        + reason.path("message").asText())
                 .toList();
     }
 }

@@ -1,7 +1,5 @@
 package com.saltmarsh.cli;
 
-import com.saltmarsh.campaign.TimeZones;
-import java.time.ZoneId;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,10 +10,12 @@ import com.saltmarsh.admin.format.CampaignPatch;
 import com.saltmarsh.admin.format.TimeParser;
 import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.Dollars;
+import com.saltmarsh.campaign.TimeZones;
 import com.saltmarsh.process.UsageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -50,13 +50,17 @@ final class CampaignFieldOptions {
     @Option(names = "--budget", paramLabel = "USD", description = "The total budget.")
     private @Nullable String budget;
 
-    @Option(names = "--daily-budget", paramLabel = "USD", description = "A hard limit on the bids of one day in --time-zone.")
+    @Option(
+            names = "--daily-budget",
+            paramLabel = "USD",
+            description = "A hard limit on the bids of one day in --time-zone.")
     private @Nullable String dailyBudget;
 
     @Option(
             names = "--pacing",
             paramLabel = "MODE",
-            description = "asap, or even, which spreads the budget until --end-time and the daily budget over the day. Default: asap.")
+            description =
+                    "asap, or even, which spreads the budget until --end-time and the daily budget over the day. Default: asap.")
     private @Nullable String pacing;
 
     @Option(
@@ -213,8 +217,18 @@ final class CampaignFieldOptions {
         setField(patch, "time_zone", "--time-zone", timeZone, text -> text);
         ObjectNode result = CampaignPatch.applyPatch(campaign, patch);
         ZoneId zone = TimeZones.resolveZone(result.path("time_zone").asText(""));
-        setField(result, "start_time", "--start-time", startTime, text -> TimeParser.parseSingleInterval(text, zone).start().toString());
-        setField(result, "end_time", "--end-time", endTime, text -> TimeParser.parseSingleInterval(text, zone).end().toString());
+        setField(
+                result,
+                "start_time",
+                "--start-time",
+                startTime,
+                text -> TimeParser.parseSingleInterval(text, zone).start().toString());
+        setField(
+                result,
+                "end_time",
+                "--end-time",
+                endTime,
+                text -> TimeParser.parseSingleInterval(text, zone).end().toString());
         ObjectNode targeting = result.withObjectProperty("targeting");
         setField(targeting, "deal_ids", "--deal-ids", dealIds, CampaignFieldOptions::splitList);
         setField(targeting, "countries", "--countries", countries, CampaignFieldOptions::splitList);
@@ -325,8 +339,6 @@ final class CampaignFieldOptions {
             throw new UsageException("%s=%s %s".formatted(option, text, exception.getMessage()), exception);
         }
     }
-
-    
 
     private static List<String> splitList(String text) {
         if (text.replace(',', ' ').isBlank()) {

@@ -26,15 +26,23 @@ final class CampaignQueryCommands {
         @Option(names = "--status", paramLabel = "STATUS", description = "Only active or only paused campaigns.")
         private @Nullable String status;
 
-        @Option(names = "--state", paramLabel = "STATE", description = "Only campaigns with this STATUS in 'campaign list'.")
+        @Option(
+                names = "--state",
+                paramLabel = "STATE",
+                description = "Only campaigns with this STATUS in 'campaign list'.")
         private @Nullable String state;
 
-        @Option(names = "--search", paramLabel = "WORDS", description = "Only campaigns with each word in their name, id or advertiser.")
+        @Option(
+                names = "--search",
+                paramLabel = "WORDS",
+                description = "Only campaigns with each word in their name, id or advertiser.")
         private @Nullable String search;
 
         String formatParameters() {
             return AdminApiCommand.formatParameter("advertiser_id", advertiserId)
-                    + AdminApiCommand.formatParameter("status", status) + AdminApiCommand.formatParameter("state", state) + AdminApiCommand.formatParameter("search", search);
+                    + AdminApiCommand.formatParameter("status", status)
+                    + AdminApiCommand.formatParameter("state", state)
+                    + AdminApiCommand.formatParameter("search", search);
         }
     }
 
@@ -54,7 +62,7 @@ final class CampaignQueryCommands {
             description = {
                 "List campaigns with their spend rate over the last 10 s.",
                 "STATUS is active, not_started, daily_budget_reached, exhausted, paused or ended. --status selects by the stored status, so active includes all that are not paused.",
- "EXPECTED is the spend that an even schedule has reached. TODAY is the spend of the campaign's local day."
+                "EXPECTED is the spend that an even schedule has reached. TODAY is the spend of the campaign's local day."
             },
             footer = {"", "Example:", "  saltmarsh campaign list --advertiser acme --status paused --all"})
     static final class ListAll extends AdminApiCommand {
@@ -64,7 +72,8 @@ final class CampaignQueryCommands {
         @Option(
                 names = "--sort",
                 paramLabel = "KEY",
-                description = "created, name, spent, spend_rate, budget, budget_used, pace (furthest behind the schedule first) or end_time; --sort=-KEY descends. Default: created.")
+                description =
+                        "created, name, spent, spend_rate, budget, budget_used, pace (furthest behind the schedule first) or end_time; --sort=-KEY descends. Default: created.")
         private @Nullable String sort;
 
         @Mixin
@@ -72,28 +81,36 @@ final class CampaignQueryCommands {
 
         @Override
         void runCommand(AdminClient client) throws IOException {
-            var table = new TextTable("ID", "ADVERTISER", "STATUS", "BUDGET", "SPENT", "EXPECTED", "TODAY", "RATE", "BID");
-            pages.readEntries(client, "/v1/campaigns", filter.formatParameters() + formatParameter("sort", sort), "campaigns", (campaign, page) -> {
-                JsonNode delivery =
-                        page.path("delivery").path(campaign.path("id").asText());
-                if (isJson) {
-                    output.println(((ObjectNode) campaign).<JsonNode>set("delivery", delivery));
-                    return;
-                }
-                JsonNode rate = delivery.path("spend_micros_per_second");
-                table.addRow(
-                        campaign.path("id").asText(),
-                        campaign.path("advertiser_id").asText(),
-                        delivery.path("state").asText(),
-                        formatDollars(campaign.path("budget_micros")),
-                        formatDollars(delivery.path("spent_micros"))
-                                + (delivery.path("stale").asBoolean() ? " (stale)" : ""),
-                        CampaignText.formatAmount(delivery, "expected_spent_micros"),
-                        formatDollars(delivery.path("today_spent_micros"))
-                                + (campaign.has("daily_budget_micros") ? " of " + formatDollars(campaign.path("daily_budget_micros")) : ""),
-                        rate.isMissingNode() ? "-" : formatDollars(rate) + "/s",
-                        formatCpm(campaign.path("bid_price_micros")));
-            });
+            var table =
+                    new TextTable("ID", "ADVERTISER", "STATUS", "BUDGET", "SPENT", "EXPECTED", "TODAY", "RATE", "BID");
+            pages.readEntries(
+                    client,
+                    "/v1/campaigns",
+                    filter.formatParameters() + formatParameter("sort", sort),
+                    "campaigns",
+                    (campaign, page) -> {
+                        JsonNode delivery =
+                                page.path("delivery").path(campaign.path("id").asText());
+                        if (isJson) {
+                            output.println(((ObjectNode) campaign).<JsonNode>set("delivery", delivery));
+                            return;
+                        }
+                        JsonNode rate = delivery.path("spend_micros_per_second");
+                        table.addRow(
+                                campaign.path("id").asText(),
+                                campaign.path("advertiser_id").asText(),
+                                delivery.path("state").asText(),
+                                formatDollars(campaign.path("budget_micros")),
+                                formatDollars(delivery.path("spent_micros"))
+                                        + (delivery.path("stale").asBoolean() ? " (stale)" : ""),
+                                CampaignText.formatAmount(delivery, "expected_spent_micros"),
+                                formatDollars(delivery.path("today_spent_micros"))
+                                        + (campaign.has("daily_budget_micros")
+                                                ? " of " + formatDollars(campaign.path("daily_budget_micros"))
+                                                : ""),
+                                rate.isMissingNode() ? "-" : formatDollars(rate) + "/s",
+                                formatCpm(campaign.path("bid_price_micros")));
+                    });
             output.print(isJson ? "" : table);
         }
     }

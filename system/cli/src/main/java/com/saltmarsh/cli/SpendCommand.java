@@ -1,6 +1,7 @@
 package com.saltmarsh.cli;
 
 import static com.saltmarsh.cli.CampaignText.formatAmount;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.saltmarsh.admin.client.AdminClient;
@@ -27,8 +28,17 @@ final class SpendCommand extends AdminApiCommand {
     void runCommand(AdminClient client) throws IOException {
         String target =
                 (campaignId == null ? "/v1" : formatCampaignPath(campaignId)) + "/spend?allow_stale=" + allowStale;
-        var table =
-                new TextTable("CAMPAIGN", "BUDGET", "SPENT", "LEASED", "IN_DOUBT", "AVAILABLE", "PRESUMED", "TODAY", "EXPECTED", "AS_OF");
+        var table = new TextTable(
+                "CAMPAIGN",
+                "BUDGET",
+                "SPENT",
+                "LEASED",
+                "IN_DOUBT",
+                "AVAILABLE",
+                "PRESUMED",
+                "TODAY",
+                "EXPECTED",
+                "AS_OF");
         int staleCount = 0;
         try (MappingIterator<JsonNode> reports =
                 ApiJson.MAPPER.readerFor(JsonNode.class).readValues(client.openStream(target))) {
@@ -57,9 +67,9 @@ final class SpendCommand extends AdminApiCommand {
                 formatAmount(report, "leased_micros"),
                 formatAmount(report, "in_doubt_micros"),
                 formatAmount(report, "available_micros"),
-                formatAmount(report, "presumed_micros"), formatAmount(report, "today_spent_micros"), formatAmount(report, "expected_spent_micros"),
+                formatAmount(report, "presumed_micros"),
+                formatAmount(report, "today_spent_micros"),
+                formatAmount(report, "expected_spent_micros"),
                 report.path("as_of").asText("-") + (report.path("stale").asBoolean() ? " (stale)" : ""));
     }
-
-    
 }

@@ -95,7 +95,8 @@ final class AnswerChecker {
         if (!winner.mayBeActive(exchange.sentMicros(), exchange.receivedMicros())) {
             return "the campaign is paused or has ended";
         }
-        if (!winner.mayBeInFlight(exchange.sentMicros() - timeErrorMicros, exchange.receivedMicros() + timeErrorMicros)) {
+        if (!winner.mayBeInFlight(
+                exchange.sentMicros() - timeErrorMicros, exchange.receivedMicros() + timeErrorMicros)) {
             return "the time is outside the campaign's flight";
         }
         for (Creative creative : winner.campaign.creatives()) {

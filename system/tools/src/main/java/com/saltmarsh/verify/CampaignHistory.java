@@ -1,6 +1,5 @@
 package com.saltmarsh.verify;
 
-import java.util.BitSet;
 import static com.saltmarsh.verify.Incident.NEVER;
 
 import com.saltmarsh.campaign.Campaign;
@@ -13,6 +12,7 @@ import com.saltmarsh.load.workload.CampaignEdit;
 import com.saltmarsh.load.workload.Workload;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -64,7 +64,8 @@ public final class CampaignHistory {
         this.index = index;
         campaign = workload.getCampaigns().get(index);
         secondCount = workload.getSpec().durationSeconds();
-        periods = ReleasePeriod.listPeriods(campaign, workload.getStartTime(), workload.getStartTime().plusSeconds(secondCount));
+        periods = ReleasePeriod.listPeriods(
+                campaign, workload.getStartTime(), workload.getStartTime().plusSeconds(secondCount));
         minBudgetMicros = campaign.budgetMicros();
         versions.add(new Version(campaign.budgetMicros(), true, -NEVER, -NEVER, -NEVER));
     }
@@ -72,8 +73,7 @@ public final class CampaignHistory {
     /** Returns a history without bids or edits for each of the workload's campaigns. */
     public static List<CampaignHistory> createHistories(Workload workload) {
         return IntStream.range(0, workload.getCampaigns().size())
-                .mapToObj(index ->
-                        new CampaignHistory(index, workload))
+                .mapToObj(index -> new CampaignHistory(index, workload))
                 .toList();
     }
 
@@ -122,7 +122,8 @@ public final class CampaignHistory {
         latenciesMicros = new IntArrayList(0);
         spend.accumulateBids();
         if (isPaced()) {
-            ampleSeconds = AmpleRelease.findAmpleSeconds(periods, spend, unseenMicros, campaign.maxBidPriceMicros(), secondCount);
+            ampleSeconds = AmpleRelease.findAmpleSeconds(
+                    periods, spend, unseenMicros, campaign.maxBidPriceMicros(), secondCount);
         }
         if (versions.size() == 1 && campaign.budgetMicros() - spend.getTotalMicros() < campaign.bidPriceMicros()) {
             depletionMicros = spend.getLastBidMicros();
@@ -144,7 +145,8 @@ public final class CampaignHistory {
     boolean mayBeInFlight(long fromMicros, long toMicros) {
         return !isPaced()
                 || (toMicros >= periods.getFirst().startMicros()
-                        && (campaign.endTime() == null || fromMicros <= periods.getFirst().endMicros()));
+                        && (campaign.endTime() == null
+                                || fromMicros <= periods.getFirst().endMicros()));
     }
 
     /** Whether the campaign may have been active at some time in the interval. */

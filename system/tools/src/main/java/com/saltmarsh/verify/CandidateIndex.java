@@ -34,7 +34,11 @@ final class CandidateIndex {
      * @param isSkipped a cheap test that precedes the test of eligibility
      */
     @Nullable
-    Candidate findBest(GeneratedRequest request, Predicate<CampaignHistory> isSkipped, long priceToBeatMicros, Predicate<Candidate> filter) {
+    Candidate findBest(
+            GeneratedRequest request,
+            Predicate<CampaignHistory> isSkipped,
+            long priceToBeatMicros,
+            Predicate<Candidate> filter) {
         Search search = new Search(request, isSkipped, priceToBeatMicros, filter);
         search.scanDeal(Eligibility.OPEN_AUCTION);
         for (AdPlacement.Deal deal : request.placement().deals()) {
@@ -78,7 +82,11 @@ final class CandidateIndex {
         private long priceToBeatMicros;
         private @Nullable Candidate best;
 
-        Search(GeneratedRequest request, Predicate<CampaignHistory> isSkipped, long priceToBeatMicros, Predicate<Candidate> filter) {
+        Search(
+                GeneratedRequest request,
+                Predicate<CampaignHistory> isSkipped,
+                long priceToBeatMicros,
+                Predicate<Candidate> filter) {
             this.request = request;
             this.isSkipped = isSkipped;
             this.priceToBeatMicros = priceToBeatMicros;

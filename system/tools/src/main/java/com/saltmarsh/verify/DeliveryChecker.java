@@ -42,7 +42,8 @@ public final class DeliveryChecker {
         }
 
         boolean isNextSecond(int second) {
-            long limitMicros = period.isEven() ? period.endMicros() : period.startMicros() + DAY_START_MICROS + SECOND_MICROS;
+            long limitMicros =
+                    period.isEven() ? period.endMicros() : period.startMicros() + DAY_START_MICROS + SECOND_MICROS;
             return second == endSecond && getEndMicros() + SECOND_MICROS <= limitMicros;
         }
     }
@@ -76,7 +77,8 @@ public final class DeliveryChecker {
         for (JudgedPeriod judged : current) {
             long rateMicros = judged.period.computeReleaseMicros(SECOND_MICROS);
             lackingMicros.set(
-                    judged.entry.index, DEMAND_FACTOR * Math.max(rateMicros, judged.entry.campaign.maxBidPriceMicros()));
+                    judged.entry.index,
+                    DEMAND_FACTOR * Math.max(rateMicros, judged.entry.campaign.maxBidPriceMicros()));
         }
         exchanges.parallelStream().forEach(this::addDemand);
         for (JudgedPeriod judged : current) {
@@ -129,7 +131,9 @@ public final class DeliveryChecker {
         long twoPricesMicros = 2 * judged.entry.campaign.maxBidPriceMicros();
         // 2% of a long flight is hours, so such a flight may lag only by the money that accumulates.
         long toleranceMicros = Math.max(
-                Math.max(twoPricesMicros, period.computeReleaseMicros(period.isDay() ? DAY_START_MICROS : SECOND_MICROS)),
+                Math.max(
+                        twoPricesMicros,
+                        period.computeReleaseMicros(period.isDay() ? DAY_START_MICROS : SECOND_MICROS)),
                 Math.min(judged.entry.campaign.budgetMicros() / 50, period.computeBurstMicros() + twoPricesMicros));
         long earlierMicros = period.followsMidnight() ? spend.getSpendAt(period.startMicros() - SECOND_MICROS) : 0;
         long maxLagMicros = 0;
@@ -138,8 +142,8 @@ public final class DeliveryChecker {
         int endIndex = spend.countBidsUntil(judged.getEndMicros());
         for (int index = spend.countBidsUntil(period.startMicros()); index <= endIndex; index++) {
             long timeMicros = index < endIndex ? spend.getTimeMicros(index) - 1 : judged.getEndMicros();
-            long lagMicros =
-                    period.computeScheduledMicros(timeMicros) - (judged.entry.getChargedMicros(timeMicros) - earlierMicros);
+            long lagMicros = period.computeScheduledMicros(timeMicros)
+                    - (judged.entry.getChargedMicros(timeMicros) - earlierMicros);
             if (lagMicros > maxLagMicros) {
                 maxLagMicros = lagMicros;
                 maxLagTimeMicros = timeMicros;
@@ -148,14 +152,15 @@ public final class DeliveryChecker {
         totals.scheduleCount++;
         totals.maxToleranceShare = Math.max(totals.maxToleranceShare, (double) maxLagMicros / toleranceMicros);
         if (maxLagMicros > toleranceMicros) {
-            violations.addViolation("%s was %d micros behind the schedule of %s at %s, with toleranceMicros=%d and budgetMicros=%d"
-                    .formatted(
-                            judged.entry.campaign.id(),
-                            maxLagMicros,
-                            period.describePeriod(),
-                            formatSeconds(maxLagTimeMicros),
-                            toleranceMicros,
-                            judged.entry.campaign.budgetMicros()));
+            violations.addViolation(
+                    "%s was %d micros behind the schedule of %s at %s, with toleranceMicros=%d and budgetMicros=%d"
+                            .formatted(
+                                    judged.entry.campaign.id(),
+                                    maxLagMicros,
+                                    period.describePeriod(),
+                                    formatSeconds(maxLagTimeMicros),
+                                    toleranceMicros,
+                                    judged.entry.campaign.budgetMicros()));
         }
     }
 
@@ -179,7 +184,8 @@ public final class DeliveryChecker {
         ReleasePeriod day = judged.period;
         SpendSeries spend = judged.entry.spend;
         // Bids around midnight may count against both days.
-        long doubtfulMicros = judged.entry.getChargedMicros(day.startMicros()) - spend.getSpendAt(day.startMicros() - SECOND_MICROS);
+        long doubtfulMicros =
+                judged.entry.getChargedMicros(day.startMicros()) - spend.getSpendAt(day.startMicros() - SECOND_MICROS);
         if (day.amountMicros() - doubtfulMicros < judged.entry.campaign.maxBidPriceMicros()) {
             return;
         }

@@ -95,7 +95,10 @@ public final class MissDetector {
 
     private @Nullable Candidate findOutrankingCampaign(Exchange exchange, Predicate<Candidate> filter) {
         return undepletedCampaigns.findBest(
-                exchange.request(), campaign -> campaign.isDepleted(exchange.receivedMicros()) || !campaign.hasAmpleRelease(exchange), exchange.answer().getSpentMicros(), filter);
+                exchange.request(),
+                campaign -> campaign.isDepleted(exchange.receivedMicros()) || !campaign.hasAmpleRelease(exchange),
+                exchange.answer().getSpentMicros(),
+                filter);
     }
 
     /** Whether the campaign was active, and had both {@code minimumMicros} and the definition's share at that time. */

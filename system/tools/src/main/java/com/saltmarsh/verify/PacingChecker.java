@@ -49,8 +49,11 @@ public final class PacingChecker {
                     exchange.receivedMicros() + timeErrorMicros,
                     exchange.answer().getSpentMicros());
             List<ReleasePeriod> periods = campaigns.get(winnerIndex).periods;
-            if (periods.size() > 1 && exchange.sentMicros() - timeErrorMicros < periods.getLast().startMicros()) {
-                lastEarlierResponseMicros[winnerIndex] = Math.max(lastEarlierResponseMicros[winnerIndex], exchange.receivedMicros());
+            if (periods.size() > 1
+                    && exchange.sentMicros() - timeErrorMicros
+                            < periods.getLast().startMicros()) {
+                lastEarlierResponseMicros[winnerIndex] =
+                        Math.max(lastEarlierResponseMicros[winnerIndex], exchange.receivedMicros());
             }
         }
     }
@@ -123,7 +126,8 @@ public final class PacingChecker {
     }
 
     /** Returns whether the bids came within a second of the line. */
-    private boolean checkLine(CampaignHistory entry, ReleasePeriod period, long headStartMicros, Violations violations) {
+    private boolean checkLine(
+            CampaignHistory entry, ReleasePeriod period, long headStartMicros, Violations violations) {
         long fromMicros = period.followsMidnight() ? lastEarlierResponseMicros[entry.index] : -Incident.NEVER;
         long earlierMicros = entry.spend.getSpendAt(fromMicros);
         boolean isReached = false;

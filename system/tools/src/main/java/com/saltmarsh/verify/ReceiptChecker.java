@@ -31,7 +31,8 @@ final class ReceiptChecker {
             .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
-    record ReceiptJson(String bidId, String campaignId, String requestId, long priceMicros, String time, String status) {}
+    record ReceiptJson(
+            String bidId, String campaignId, String requestId, long priceMicros, String time, String status) {}
 
     private final Workload workload;
     private final PacingChecker pacing;

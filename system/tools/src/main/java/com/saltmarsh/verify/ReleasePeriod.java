@@ -36,7 +36,8 @@ record ReleasePeriod(
         Instant endTime = campaign.endTime();
         if (startTime == null || pacing.hasDailyBudget() == (endTime != null)) {
             throw new IllegalArgumentException(
-                    "paced campaign id=%s must have startTime, and either endTime or a daily budget".formatted(campaign.id()));
+                    "paced campaign id=%s must have startTime, and either endTime or a daily budget"
+                            .formatted(campaign.id()));
         }
         if (endTime != null) {
             return List.of(new ReleasePeriod(
@@ -50,8 +51,10 @@ record ReleasePeriod(
         ZoneId zone = ZoneId.of(pacing.timeZone());
         List<ReleasePeriod> days = new ArrayList<>();
         while (startTime.isBefore(runEndTime)) {
-            Instant midnight =
-                    LocalDate.ofInstant(startTime, zone).plusDays(1).atStartOfDay(zone).toInstant();
+            Instant midnight = LocalDate.ofInstant(startTime, zone)
+                    .plusDays(1)
+                    .atStartOfDay(zone)
+                    .toInstant();
             days.add(new ReleasePeriod(
                     runStartTime.until(startTime, ChronoUnit.MICROS),
                     runStartTime.until(midnight, ChronoUnit.MICROS),

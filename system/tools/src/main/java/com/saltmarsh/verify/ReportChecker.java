@@ -112,7 +112,9 @@ final class ReportChecker {
                     for (Report report : poll.reports()) {
                         CampaignHistory entry = campaigns.get(report.campaignIndex());
                         if (report.leasedMicros() > 0
-                                && !(entry.mayBeActive(poll.sentMicros() - MAX_LAG_MICROS, poll.receivedMicros()) && entry.mayBeInFlight(poll.sentMicros() - MAX_LAG_MICROS, poll.receivedMicros()))) {
+                                && !(entry.mayBeActive(poll.sentMicros() - MAX_LAG_MICROS, poll.receivedMicros())
+                                        && entry.mayBeInFlight(
+                                                poll.sentMicros() - MAX_LAG_MICROS, poll.receivedMicros()))) {
                             violations.addViolation("%s is paused or has ended, but holds leasedMicros=%d"
                                     .formatted(entry.campaign.id(), report.leasedMicros()));
                         }

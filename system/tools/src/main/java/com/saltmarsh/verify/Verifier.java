@@ -107,7 +107,9 @@ public final class Verifier {
         }
         cutOffs.checkExchange(exchange);
         receipts.checkExchange(exchange);
-        pacing.addExchange(exchange, history.getWorkload().findCampaignIndex(exchange.answer().getWinnerId()));
+        pacing.addExchange(
+                exchange,
+                history.getWorkload().findCampaignIndex(exchange.answer().getWinnerId()));
         if (checked.error() != null) {
             wrongAnswers.addViolation(checked.error() + ": " + exchange);
         }

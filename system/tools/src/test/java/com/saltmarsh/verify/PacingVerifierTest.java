@@ -48,7 +48,8 @@ class PacingVerifierTest {
             assertThat(report.isValid()).as("%s", report.formatText()).isTrue();
             assertThat(report.goodShare()).isEqualTo(1);
             assertThat(List.of(Name.P5, Name.P6, Name.DELIVERY))
-                    .allSatisfy(name -> assertThat(report.getCheck(name).verdict()).isEqualTo(Verdict.PASSED));
+                    .allSatisfy(
+                            name -> assertThat(report.getCheck(name).verdict()).isEqualTo(Verdict.PASSED));
         }
     }
 

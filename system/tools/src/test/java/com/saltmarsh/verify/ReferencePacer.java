@@ -28,9 +28,11 @@ final class ReferencePacer {
         double remainingMillis = periodEndMillis - 0.02 * periodMillis - updatedMillis;
         if (campaign.pacing().isEven() && timeMillis > updatedMillis) {
             double rate = (limitMicros - ceilingMicros) / Math.max(1, remainingMillis);
-            double burstMicros = Math.max(campaign.maxBidPriceMicros(), rate * Math.min(60_000, 0.02 * periodMillis));
-            double releasedMicros = Math.min(spentMicros + burstMicros, ceilingMicros + rate * (timeMillis - updatedMillis));
-            ceilingMicros = Math.min(limitMicros, Math.max(ceilingMicros, releasedMicros));
+            double burstMicros =
+                    Math.max((double) campaign.maxBidPriceMicros(), rate * Math.min(60_000, 0.02 * periodMillis));
+            double releasedMicros =
+                    Math.min(spentMicros + burstMicros, ceilingMicros + rate * (timeMillis - updatedMillis));
+            ceilingMicros = Math.min((double) limitMicros, Math.max(ceilingMicros, releasedMicros));
             updatedMillis = timeMillis;
         }
         return (long) ceilingMicros;

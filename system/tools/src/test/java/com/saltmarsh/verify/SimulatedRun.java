@@ -128,7 +128,9 @@ final class SimulatedRun {
         for (Arrival arrival : arrivals) {
             long requestIndex = (long) second * answers[arrival.generator()].length + arrival.index();
             // Edits are applied at whole seconds.
-            Instant time = workload.getEdits().isEmpty() ? START_TIME.plusNanos(arrival.offsetNanos()) : START_TIME.plusSeconds(second);
+            Instant time = workload.getEdits().isEmpty()
+                    ? START_TIME.plusNanos(arrival.offsetNanos())
+                    : START_TIME.plusSeconds(second);
             Answer answer = answerRequest(workload.createRequestJson(arrival.generator(), requestIndex), second, time);
             answers[arrival.generator()][arrival.index()] = answerFilter.apply(second, answer);
         }
@@ -155,12 +157,14 @@ final class SimulatedRun {
         var result = auction.runAuction(
                 requestFilter.apply(new String(json, UTF_8)).getBytes(UTF_8),
                 time.plus(bidderOffset).toEpochMilli(),
-                index -> withheldMicros.applyAsLong(second, auction.campaigns[index]) + computeUnreleasedMicros(index, time));
+                index -> withheldMicros.applyAsLong(second, auction.campaigns[index])
+                        + computeUnreleasedMicros(index, time));
         Bid bid = null;
         if (result.outcome() == RequestOutcome.BID) {
             receiptLines.add("{\"bid_id\":\"1-" + receiptLines.size() + "\",\"campaign_id\":\""
                     + result.campaign().id() + "\",\"request_id\":\"" + result.requestId()
-                    + "\",\"time\":\"" + time + "\",\"status\":\"confirmed\",\"price_micros\":" + result.priceMicros() + "}");
+                    + "\",\"time\":\"" + time + "\",\"status\":\"confirmed\",\"price_micros\":" + result.priceMicros()
+                    + "}");
             Creative creative = result.campaign().creatives().get(result.creativeIndex());
             bid = new Bid(
                     result.campaign().id(),
@@ -174,7 +178,8 @@ final class SimulatedRun {
 
     private long computeUnreleasedMicros(int index, Instant time) {
         return workload.getCampaigns().get(index).budgetMicros()
-                - pacers.get(index).computeCeilingMicros(time.plus(pacerOffset).toEpochMilli(), auction.spentMicros[index]);
+                - pacers.get(index)
+                        .computeCeilingMicros(time.plus(pacerOffset).toEpochMilli(), auction.spentMicros[index]);
     }
 
     private void applyEdits(int second) throws IOException {

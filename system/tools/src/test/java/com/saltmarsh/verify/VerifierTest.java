@@ -47,7 +47,11 @@ class VerifierTest {
         assertThat(report.checks())
                 .allSatisfy(check -> assertThat(check.verdict())
                         .as(check.toString())
-                        .isEqualTo(List.of(Name.P2, Name.P3, Name.P6, Name.RELEASE, Name.DELIVERY).contains(check.name()) ? NOT_EXERCISED : PASSED));
+                        .isEqualTo(
+                                List.of(Name.P2, Name.P3, Name.P6, Name.RELEASE, Name.DELIVERY)
+                                                .contains(check.name())
+                                        ? NOT_EXERCISED
+                                        : PASSED));
         assertThat(report.goodputPerSecond()).isEqualTo(400);
         assertThat(report.missesAtOnePercent().missCount()).isZero();
         var csv = new StringBuilder();

@@ -1,8 +1,5 @@
 package com.saltmarsh.admin.format;
 
-import com.saltmarsh.campaign.TimeZones;
-import java.time.ZoneOffset;
-import java.time.ZoneId;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -14,6 +11,9 @@ import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.Dollars;
 import com.saltmarsh.campaign.FieldError;
 import com.saltmarsh.campaign.InvalidCampaignException;
+import com.saltmarsh.campaign.TimeZones;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,8 +53,8 @@ public final class CampaignCsvReader {
         this.submissions = submissions;
         batch = new CampaignBatch();
         table = new CsvTable(text, batch);
-        amounts = new AmountParser(
-                table.collectCells(CsvColumn.BUDGET_USD, CsvColumn.DAILY_BUDGET_USD, CsvColumn.BID_CPM_USD, CsvColumn.MAX_BID_CPM_USD));
+        amounts = new AmountParser(table.collectCells(
+                CsvColumn.BUDGET_USD, CsvColumn.DAILY_BUDGET_USD, CsvColumn.BID_CPM_USD, CsvColumn.MAX_BID_CPM_USD));
         times = new TimeParser(table.collectCells(CsvColumn.START_TIME, CsvColumn.END_TIME));
         invalidCells = ConcurrentHashMap.newKeySet();
     }
@@ -132,7 +132,8 @@ public final class CampaignCsvReader {
         List<CsvColumn> creativeColumns = new ArrayList<>();
         for (CsvColumn column : table.getColumns()) {
             if (column.type == CsvColumn.Type.START_TIME || column.type == CsvColumn.Type.END_TIME) {
-                zone = TimeZones.resolveZone(campaign.path(CsvColumn.TIME_ZONE.fieldName).asText(""));
+                zone = TimeZones.resolveZone(
+                        campaign.path(CsvColumn.TIME_ZONE.fieldName).asText(""));
             }
             switch (column.parent) {
                 case CAMPAIGN -> campaign.set(column.fieldName, parseSharedCell(rows, column));
@@ -250,7 +251,8 @@ public final class CampaignCsvReader {
                 case CPM -> JSON.numberNode(amounts.parseMicros(cell, Dollars.CPM));
                 case START_TIME ->
                     JSON.textNode(times.parseInterval(cell, zone).start().toString());
-                case END_TIME -> JSON.textNode(times.parseInterval(cell, zone).end().toString());
+                case END_TIME ->
+                    JSON.textNode(times.parseInterval(cell, zone).end().toString());
             };
         } catch (IllegalArgumentException exception) {
             // Earlier releases exported some ambiguous cells, and an unedited export must import.

@@ -1,10 +1,10 @@
 package com.saltmarsh.admin.format;
 
-import java.time.ZoneId;
 import java.text.ParsePosition;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -52,7 +52,10 @@ public final class TimeParser {
     public record Interval(Instant start, Instant end) {}
 
     /** What a text states. {@code time} is null for a date alone. */
-    private record Reading(LocalDate date, @Nullable LocalTime time, @Nullable ZoneOffset offset) {
+    private record Reading(
+            LocalDate date,
+            @Nullable LocalTime time,
+            @Nullable ZoneOffset offset) {
         Interval resolveInterval(ZoneId defaultZone) {
             ZoneId zone = Objects.requireNonNullElse(offset, defaultZone);
             if (time == null) {
@@ -65,13 +68,14 @@ public final class TimeParser {
             }
             List<ZoneOffset> offsets = zone.getRules().getValidOffsets(date.atTime(time));
             if (offsets.size() != 1) {
-                throw new IllegalArgumentException("%s in time_zone=%s, because the clocks change; add an offset, such as %sT%s%s"
-                        .formatted(
-                                offsets.isEmpty() ? "does not exist" : "occurs twice",
-                                zone,
-                                date,
-                                time,
-                                zone.getRules().getOffset(date.atTime(time))));
+                throw new IllegalArgumentException(
+                        "%s in time_zone=%s, because the clocks change; add an offset, such as %sT%s%s"
+                                .formatted(
+                                        offsets.isEmpty() ? "does not exist" : "occurs twice",
+                                        zone,
+                                        date,
+                                        time,
+                                        zone.getRules().getOffset(date.atTime(time))));
             }
             Instant instant = date.atTime(time).toInstant(offsets.getFirst());
             return new Interval(instant, instant);
@@ -84,7 +88,9 @@ public final class TimeParser {
 
     /** The meanings of one text under each field order. They are equal for an unambiguous format. */
     private record Readings(
-            @Nullable Reading monthFirst, @Nullable Reading dayFirst, @Nullable Reading yearFirst) {}
+            @Nullable Reading monthFirst,
+            @Nullable Reading dayFirst,
+            @Nullable Reading yearFirst) {}
 
     private final Map<String, Readings> readingsByText = new HashMap<>();
     private final boolean usesMonthFirst;
@@ -164,7 +170,10 @@ public final class TimeParser {
             var position = new ParsePosition(0);
             if (formatter.toFormat().parseObject(text, position) instanceof TemporalAccessor fields
                     && position.getIndex() == text.length()) {
-                return new Reading(LocalDate.from(fields), fields.query(TemporalQueries.localTime()), fields.query(TemporalQueries.offset()));
+                return new Reading(
+                        LocalDate.from(fields),
+                        fields.query(TemporalQueries.localTime()),
+                        fields.query(TemporalQueries.offset()));
             }
         }
         return null;

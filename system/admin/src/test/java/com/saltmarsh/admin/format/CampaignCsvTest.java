@@ -1,12 +1,12 @@
 package com.saltmarsh.admin.format;
 
-import com.saltmarsh.campaign.Pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.CampaignJson;
 import com.saltmarsh.campaign.Creative;
 import com.saltmarsh.campaign.CreativeMetadata;
+import com.saltmarsh.campaign.Pacing;
 import com.saltmarsh.campaign.Targeting;
 import java.io.IOException;
 import java.io.StringWriter;

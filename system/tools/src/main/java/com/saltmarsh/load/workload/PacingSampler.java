@@ -1,10 +1,10 @@
 package com.saltmarsh.load.workload;
 
-import com.saltmarsh.campaign.Targeting;
 import static java.time.temporal.ChronoUnit.DAYS;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Pacing;
+import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.campaign.TimeZones;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -64,7 +64,8 @@ final class PacingSampler {
         String testZone = createZone(0.4 + 0.1 * random.nextInt(3));
         return switch (random.nextInt(10)) {
             case 0 ->
-                drawShortFlight(campaign.withBudgetMicros(Sampling.drawLogUniform(random, 200, 2_000) * 10_000), random);
+                drawShortFlight(
+                        campaign.withBudgetMicros(Sampling.drawLogUniform(random, 200, 2_000) * 10_000), random);
             case 1 -> limitDays(campaign, Pacing.Mode.ASAP, drawDailyBudgetMicros(campaign, random), testZone);
             case 2 ->
                 limitDays(
