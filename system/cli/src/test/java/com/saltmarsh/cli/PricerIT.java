@@ -56,6 +56,7 @@ class PricerIT {
         assertThat(requestBid("2")).isEqualTo("no-match");
         assertThat(requestBid("0.666")).isEqualTo("unavailable");
         assertThat(requestBid("0.777")).isEqualTo("timeout");
+        waitUntil(() -> bidder.sendGet("/readyz").getStatus() == 503);
         waitUntil(() -> requestBid("0").equals("1.5"));
 
         assertThat(bidder.sendGet("/metrics").getBody())
@@ -63,6 +64,12 @@ class PricerIT {
                         "saltmarsh_bidder_pricer_auctions_total{result=\"failed\"} 1.0",
                         "saltmarsh_bidder_pricer_invalid_prices_total 1.0",
                         "saltmarsh_bidder_pricer_hangs_total 1.0");
+        bidder.sendGet("/readyz").expectStatus(200);
+        waitUntil(() -> requestBid("0.666").equals("unavailable")
+                && bidder.sendGet("/readyz").getStatus() == 503);
+        waitUntil(() -> requestBid("0").equals("1.5"));
+        bidder.sendGet("/readyz").expectStatus(200);
+
         assertThat(runCommand("wallet pricer")).contains("half");
         runCommand("wallet set-pricer --none");
         waitUntil(() -> requestBid("0").equals("3.0"));

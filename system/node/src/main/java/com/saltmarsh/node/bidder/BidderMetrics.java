@@ -8,6 +8,7 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Locale;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +22,9 @@ final class BidderMetrics {
         this.driver = driver;
     }
 
-    void addBidderMetrics(Bidder bidder) {
+    void addBidderMetrics(Bidder bidder, BooleanSupplier isReady) {
         BidderCounters counters = bidder.getCounters();
-        addGauge("saltmarsh_bidder_ready", "1 if the bidder takes requests", () -> bidder.isReady() ? 1 : 0);
+        addGauge("saltmarsh_bidder_ready", "1 if the bidder takes requests", () -> isReady.getAsBoolean() ? 1 : 0);
         addGauge(
                 "saltmarsh_bidder_retained_offers",
                 "Offers kept until the wallet and the backup have them",

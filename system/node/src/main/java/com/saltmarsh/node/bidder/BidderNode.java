@@ -63,7 +63,7 @@ public final class BidderNode implements AutoCloseable {
         createdDriver.complete(driver);
         walletDialer = WalletDialer.create(context, driver);
         var metrics = new BidderMetrics(context.registry(), driver);
-        metrics.addBidderMetrics(bidder);
+        metrics.addBidderMetrics(bidder, this::canServe);
         metrics.addPricerMetrics(pricer, bidder.getCounters());
     }
 
@@ -96,8 +96,13 @@ public final class BidderNode implements AutoCloseable {
         return driver.readState(bidder::hasFollowedLeader);
     }
 
+    /** A failing pricer makes the bidder unready, which stops a rolling restart. Its gateway does not use this. */
     public boolean isReady() {
-        return driver.readState(bidder::isReady);
+        return driver.readState(this::canServe);
+    }
+
+    private boolean canServe() {
+        return bidder.isReady() && (pricer == null || pricer.isHealthy());
     }
 
     public long estimateIndexBytes() {

@@ -9,6 +9,7 @@ import com.saltmarsh.protocol.bidder.PricingTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -35,7 +36,8 @@ final class PricerThread implements PricerExecutor, AutoCloseable {
     private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
     private static final int CHECKS_PER_TIMEOUT = 4;
 
-    private record Job(PricingTask task, Runnable onDone, AtomicBoolean isDone) {}
+    /** A job without a task is the probe of a new instance. */
+    private record Job(@Nullable PricingTask task, Runnable onDone, AtomicBoolean isDone) {}
 
     private final String name;
     private final Supplier<BidPricer> factory;
@@ -49,6 +51,10 @@ final class PricerThread implements PricerExecutor, AutoCloseable {
     private @Nullable Job checkedJob;
     private int checkCount;
     private long hangCount;
+    private long hangNanos;
+
+    /** No auction has returned since the latest hang. A probe does not count, because it may lack what caused the hang. */
+    private volatile boolean isHanging;
 
     private volatile Worker worker;
 
@@ -80,6 +86,14 @@ final class PricerThread implements PricerExecutor, AutoCloseable {
         return hangCount;
     }
 
+    /** Returns whether the pricer's calls return. Only the event loop may call this. */
+    boolean isHealthy() {
+        MonitoredPricer instance = worker.instance;
+        return instance != null
+                && instance.isHealthy()
+                && (!isHanging || clock.getNanos() - hangNanos > MonitoredPricer.FAILURE_EXPIRY.toNanos());
+    }
+
     private int countHungThreads() {
         abandonedThreads.removeIf(thread -> !thread.isAlive());
         return abandonedThreads.size();
@@ -90,7 +104,12 @@ final class PricerThread implements PricerExecutor, AutoCloseable {
         Job job = worker.currentJob;
         checkCount = job != null && job.equals(checkedJob) ? checkCount + 1 : 0;
         checkedJob = job;
-        if (job == null || checkCount < CHECKS_PER_TIMEOUT || countHungThreads() == MAX_ABANDONED_THREADS) {
+        if (job == null || checkCount < CHECKS_PER_TIMEOUT) {
+            return;
+        }
+        isHanging = true;
+        hangNanos = clock.getNanos();
+        if (countHungThreads() == MAX_ABANDONED_THREADS) {
             return;
         }
         var location = new Throwable("the stack of the call");
@@ -119,6 +138,7 @@ final class PricerThread implements PricerExecutor, AutoCloseable {
     private final class Worker {
         private final Thread thread;
         private volatile @Nullable Job currentJob;
+        private volatile @Nullable MonitoredPricer instance;
         private volatile boolean isStopped;
         private long nextLogNanos = clock.getNanos();
 
@@ -139,11 +159,11 @@ final class PricerThread implements PricerExecutor, AutoCloseable {
         private void runJobs(Supplier<BidPricer> instanceSupplier) {
             // Other bidders' responses wait for this one's event loop, which is their witness.
             BackgroundPriority.lowerCurrentThreadByHalf();
-            BidPricer pricer = null;
             while (!isStopped) {
                 try {
+                    MonitoredPricer pricer = instance;
                     if (pricer == null) {
-                        pricer = createInstance(instanceSupplier);
+                        createInstance(instanceSupplier);
                     } else {
                         runJob(jobs.take(), pricer);
                     }
@@ -153,23 +173,38 @@ final class PricerThread implements PricerExecutor, AutoCloseable {
             }
         }
 
-        /** Returns null after a failure and a delay. */
-        private @Nullable BidPricer createInstance(Supplier<BidPricer> instanceSupplier) throws InterruptedException {
+        /** Leaves {@link #instance} null after a failure and a delay. */
+        private void createInstance(Supplier<BidPricer> instanceSupplier) throws InterruptedException {
             try {
                 BidPricer pricer = instanceSupplier.get();
                 thread.setContextClassLoader(pricer.getClass().getClassLoader());
-                return pricer;
+                var monitoredPricer = new MonitoredPricer(pricer, clock);
+                instance = monitoredPricer;
+                runProbe(monitoredPricer);
             } catch (RuntimeException exception) {
                 LOG.error("Cannot create an instance of pricer={}: {}", name, exception.getMessage());
                 Thread.sleep(HANG_TIMEOUT);
-                return null;
             }
+        }
+
+        private void runProbe(BidPricer pricer) {
+            currentJob = new Job(null, () -> {}, new AtomicBoolean(true));
+            try {
+                pricer.priceAuction(MonitoredPricer.createProbe());
+            } catch (Throwable failure) { // Third-party code can also throw errors and checked exceptions.
+                logFailure(failure);
+            }
+            currentJob = null;
         }
 
         private void runJob(Job job, BidPricer pricer) {
             currentJob = job;
-            while (job.task().trySelectAuction(clock.getNanos())) {
-                job.task().priceAuction(pricer, clock, this::logFailure);
+            PricingTask task = Objects.requireNonNull(job.task());
+            while (task.trySelectAuction(clock.getNanos())) {
+                task.priceAuction(pricer, clock, this::logFailure);
+                if (isHanging && !isStopped) {
+                    isHanging = false;
+                }
             }
             currentJob = null;
             finishJob(job);
