@@ -66,6 +66,22 @@ class MemoryGrantTest {
     }
 
     @Test
+    void grantsEndWhenTheFenceIsAppendedBeforeItsCommit() {
+        switchBothCells();
+        // The steps are short, because the leader also refuses grants while its commits lag.
+        for (int count = 0; count < 290 && first.lease.isOpen(); count++) {
+            second.sendEmptyReport();
+            wallet.commitAll();
+            wallet.runFor(Duration.ofMillis(10));
+            List<Grant> grants = first.requestGrants(firstStream, 1);
+            wallet.commitAll();
+
+            assertThat(grants).hasSize(first.lease.isOpen() ? 1 : 0);
+        }
+        assertThat(first.lease.isOpen()).isFalse();
+    }
+
+    @Test
     void uncommittedGrantsOfAllCellsStayWithinTheBudget() {
         switchBothCells();
 
