@@ -14,3 +14,7 @@ before it releases it. Entries of ledger format 3 and earlier replay as before.
 A witness is now released as soon as its report is committed.
 
 **Not chosen.** Replaying the log from its backups' position would also cover witnesses that never return, but that report has no bound while the backups are down.
+
+**A second gap in the same close.** It stored only the witnesses' receipts of bids that were charged already. If a witness knew that an unreported offer was sent, and the log had
+its receipt but not yet its outcome, the bid stayed presumed for good, because that witness had been released. The amount was right, and the invoice was not. Found by reading, and reproduced in
+`WriteOffReceiptsTest`. The witnesses' confirmations now join the log's receipts before the charge. Their offers without an outcome do not: the log has every offer that could be sent.

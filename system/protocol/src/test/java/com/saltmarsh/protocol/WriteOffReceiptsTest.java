@@ -118,6 +118,18 @@ class WriteOffReceiptsTest {
         assertThat(wallet.getSpend().spentMicros()).isEqualTo(2 * PRICE);
     }
 
+    @Test
+    void closeByTheLogChargesAWitnessesConfirmationInsteadOfPresumingIt() {
+        applyCommand(createWitnessCommand(firstWitness, 1, List.of(confirmed.get(0), presumed.get(1))));
+
+        applyCommand(new LeaderCommand.RecoverLog(
+                new LogReport(leaseId, LogOrigin.ORIGINAL, 100, 0, presumed.subList(0, 1))));
+
+        assertThat(ledger.getRecoveredReceipts()).containsExactly(confirmed.getFirst());
+        assertThat(wallet.getSpend().spentMicros()).isEqualTo(PRICE);
+        assertThat(wallet.getSpend().presumedMicros()).isZero();
+    }
+
     private void reportFirstTwoBids() {
         var range = new StreamRange(
                 stream.getId(), 0, 2, WalletFixture.createAmounts(2 * PRICE), new Amounts(), List.of(), false);
