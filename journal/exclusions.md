@@ -13,8 +13,11 @@ A list has up to 100,000 values, must be stored once, and must bind before its w
 The cost is that every reader which shows campaigns must skip lists: the list, the export, spend reports, counts and the campaign
 paths. `ListApiTest` checks each. A deleted list stays as an empty entry, and a restore's `restored_campaign_count` includes lists.
 
-The check that a deleted list is unused runs on a copy, because a scan of 400,000 campaigns would stall the ledger's thread. It can
-therefore race with a campaign that gains the list. A missing list excludes everything, which is needed anyway: deltas are in order of
+The check that a deleted list is unused runs on a copy, because a scan of 400,000 campaigns would stall the ledger's thread. At first it could
+race with a campaign that gained the list, which then never bid. Each write now names the catalog revision that its proposer checked, and the commit checks only what changed since,
+up to 1,000 definitions. On a conflict the proposer plans again, and its own check gives the 409 or 400. Requiring an unchanged catalog would starve a deletion under steady edits,
+and use counts in the ledger would need a scan at each snapshot load. An edit that a refused budget decrease can undo still counts as a use.
+A missing list excludes everything, because deltas are in order of
 last change, so a bidder can get a campaign before its list.
 
 Bidders get only sorted 64-bit hashes, which the admin API computes, so loading a list is one copy of 800 KB instead of normalizing and sorting

@@ -40,8 +40,7 @@ final class CampaignEndpoints {
 
     void putCampaign(HttpExchange exchange) throws InterruptedException {
         writer.recoverCampaigns();
-        SubmittedCampaign submitted = parseCampaign(exchange);
-        writeCampaign(exchange, () -> planPut(exchange, submitted));
+        writeCampaign(exchange, () -> planPut(exchange, parseCampaign(exchange)));
     }
 
     private CampaignChange planPut(HttpExchange exchange, SubmittedCampaign submitted) {

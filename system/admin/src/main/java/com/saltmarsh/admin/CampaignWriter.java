@@ -49,8 +49,10 @@ final class CampaignWriter {
     CampaignsPut applyChanges(HttpExchange exchange, Supplier<List<CampaignChange>> planner)
             throws InterruptedException {
         for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+            long catalogVersion = ledgerClient.readLocalLedger(
+                    ledger -> ledger.getCampaigns().getCatalog().getVersion());
             List<CampaignChange> changes = planner.get();
-            CampaignsPut result = commitChanges(changes, exchange.getTokenName());
+            CampaignsPut result = commitChanges(changes, exchange.getTokenName(), catalogVersion + 1);
             if (result != null) {
                 awaitEffect(changes, result);
                 return result;
@@ -75,8 +77,9 @@ final class CampaignWriter {
         recorder.recordCampaigns();
     }
 
-    /** Returns null if a campaign no longer has the version or revision that its change expects. */
-    private @Nullable CampaignsPut commitChanges(List<CampaignChange> changes, String tokenName) {
+    /** Returns null if a campaign no longer has the version or revision that its change expects, or a list or its use has changed. */
+    private @Nullable CampaignsPut commitChanges(
+            List<CampaignChange> changes, String tokenName, long firstUncheckedRevision) {
         long importId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         List<List<CampaignChange>> stages = splitStages(changes);
         try {
@@ -87,7 +90,8 @@ final class CampaignWriter {
                     stages.isEmpty() ? 0 : changes.size(),
                     stages.isEmpty() ? changes : List.of(),
                     tokenName,
-                    clock.getEpochMillis()));
+                    clock.getEpochMillis(),
+                    firstUncheckedRevision));
         } catch (HttpProblem problem) {
             if (problem.getStatus() == 412) {
                 return null;

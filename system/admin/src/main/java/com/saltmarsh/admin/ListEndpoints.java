@@ -109,7 +109,6 @@ final class ListEndpoints {
                 summarizeList(list.id(), list.type(), list.values().size()));
     }
 
-    /** A campaign that starts to use the list during this call does not bid, because a missing list excludes everything. */
     private void deleteList(HttpExchange exchange) throws InterruptedException {
         String id = exchange.getPathParameter("id");
         var _ = writeList(exchange, target -> {
@@ -117,18 +116,30 @@ final class ListEndpoints {
             if (exchange.getHeader("If-Match") != null) {
                 requireVersion(exchange, target);
             }
-            int userCount = campaignList
-                    .countListUsers(ledgerClient.copyLedger().getCampaigns())
-                    .getInt(id);
+            CampaignTable campaigns = ledgerClient.copyLedger().getCampaigns();
+            int userCount = campaignList.countListUsers(campaigns).getInt(id);
             if (userCount > 0) {
                 throw new HttpProblem(
                         409,
                         "list %s is in the excluded_list_ids of campaign_count=%d; remove it there first. GET /v1/campaigns?excluded_list_id= finds them"
                                 .formatted(id, userCount));
             }
+            requireNoPendingRemoval(campaigns, id);
             return CampaignDefinition.ofDeletedList(id);
         });
         Exchanges.sendJson(exchange, 200, JsonNodeFactory.instance.objectNode().put("deleted", id));
+    }
+
+    private static void requireNoPendingRemoval(CampaignTable campaigns, String listId) {
+        for (int index = 0; index < campaigns.size(); index++) {
+            if (campaigns.streamUndoDefinitions(index).anyMatch(definition -> definition.usesList(listId))) {
+                throw new HttpProblem(
+                        409,
+                        "list %s returns to campaign %s if its pending budget decrease is refused; retry when that edit has ended"
+                                .formatted(
+                                        listId, campaigns.getDefinition(index).id()));
+            }
+        }
     }
 
     /** Commits the result of {@code planner} only if the list still has the version that it saw. */

@@ -83,9 +83,23 @@ public sealed interface AdminCommand extends Command {
     /**
      * Applies the {@code stagedCount} changes staged under {@code importId} and then {@code changes}, all or none.
      * Campaign ids must be distinct.
+     *
+     * @param firstUncheckedRevision the proposer has checked the references to shared lists against all earlier
+     *     revisions of the catalog; 0 skips the ledger's check against the later ones
      */
-    record PutCampaigns(long importId, int stagedCount, List<CampaignChange> changes, String tokenName, long timeMillis)
-            implements AdminCommand {}
+    record PutCampaigns(
+            long importId,
+            int stagedCount,
+            List<CampaignChange> changes,
+            String tokenName,
+            long timeMillis,
+            @Since(4) long firstUncheckedRevision)
+            implements AdminCommand {
+        public PutCampaigns(
+                long importId, int stagedCount, List<CampaignChange> changes, String tokenName, long timeMillis) {
+            this(importId, stagedCount, changes, tokenName, timeMillis, 0);
+        }
+    }
 
     /** Closes an expired lease, if presuming all that it could have spent charges exactly {@code expectedMicros}. */
     record WriteOffLease(long leaseId, @Since(2) long expectedMicros) implements AdminCommand {}

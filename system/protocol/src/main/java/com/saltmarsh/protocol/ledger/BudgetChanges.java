@@ -132,7 +132,7 @@ final class BudgetChanges {
         setLog(index, getLog(index).removeUndoRecordsThrough(lastVersion));
     }
 
-    private DecreaseLog getLog(int index) {
+    DecreaseLog getLog(int index) {
         return index < logs.size() ? logs.get(index) : DecreaseLog.EMPTY;
     }
 

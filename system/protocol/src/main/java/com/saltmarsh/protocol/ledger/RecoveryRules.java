@@ -196,7 +196,8 @@ final class RecoveryRules {
         if (report.part().isLast()) {
             for (LedgerStream stream : lease.streams.values()) {
                 if (formatVersion >= 4) {
-                    // A witness that has reported keeps no copy. The backups can lack these receipts, and the log their outcomes.
+                    // A witness that has reported keeps no copy. The backups can lack these receipts, and the log their
+                    // outcomes.
                     stream.witnesses.listReceipts().stream()
                             .filter(recovered -> recovered.kind() == Kind.CONFIRMED)
                             .forEach(stream.stagedReceipts::addReceipt);

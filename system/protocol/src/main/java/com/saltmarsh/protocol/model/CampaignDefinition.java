@@ -103,6 +103,16 @@ public record CampaignDefinition(
         }
     }
 
+    public boolean usesList(String listId) {
+        return !isList()
+                && hasExclusions()
+                && CampaignCodec.decode(matchingBytes)
+                        .targeting()
+                        .exclusions()
+                        .listIds()
+                        .contains(listId);
+    }
+
     /** Decodes the whole campaign, markup included. */
     public Campaign toCampaign(long budgetMicros) {
         return decodeCampaign(matchingBytes, markupBytes).withBudgetMicros(budgetMicros);
