@@ -1,5 +1,8 @@
 package com.saltmarsh.wire;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +19,10 @@ public final class WireReader {
     public interface Source {
         int readBytes(byte[] bytes, int offset, int length);
     }
+
+    private static final VarHandle LITTLE_ENDIAN_VIEW =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
     private final @Nullable Source source;
     private byte[] buffer;
@@ -61,7 +68,21 @@ public final class WireReader {
         return formatVersion;
     }
 
+    /** Decodes up to eight bytes without a branch on their count, which is unpredictable in reports and receipts. */
     public long readLong() {
+        long word = limit - position >= Long.BYTES ? (long) LITTLE_ENDIAN_VIEW.get(buffer, position) : -1;
+        long stopBits = ~word & CONTINUATION_BITS;
+        if (stopBits == 0) {
+            return readLongBytewise();
+        }
+        position += (Long.numberOfTrailingZeros(stopBits) + 1) >>> 3;
+        long value = word & (stopBits ^ (stopBits - 1));
+        value = (value & 0x007F_007F_007F_007FL) | (value & 0x7F00_7F00_7F00_7F00L) >>> 1;
+        value = (value & 0x0000_3FFF_0000_3FFFL) | (value & 0x3FFF_0000_3FFF_0000L) >>> 2;
+        return (value & 0x0FFF_FFFFL) | (value >>> 32) << 28;
+    }
+
+    private long readLongBytewise() {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
             requireBytes(1);

@@ -26,6 +26,23 @@ class WireReaderTest {
     }
 
     @Test
+    void readsIntegersOfEveryLengthBeforeAnyBytes() {
+        for (int bitCount = 0; bitCount < Long.SIZE; bitCount++) {
+            for (long number : new long[] {1L << bitCount, (1L << bitCount) - 1, 0xA5C3_96F0_1E78_B42DL >>> bitCount}) {
+                for (long padding : new long[] {0, -1}) {
+                    var writer = new WireWriter();
+                    writer.writeLong(number);
+                    writer.writeFixedLong(padding);
+
+                    var reader = new WireReader(writer.toByteArray());
+                    assertThat(reader.readLong()).isEqualTo(number);
+                    assertThat(reader.readFixedLong()).isEqualTo(padding);
+                }
+            }
+        }
+    }
+
+    @Test
     void rejectsLengthBeyondInput() {
         var writer = new WireWriter();
         writer.writeInt(Integer.MAX_VALUE);
