@@ -44,7 +44,7 @@ void main(String[] arguments) throws Exception {
     log.assignBackups(new NodeInfo(NodeInfo.Role.GATEWAY, "gateway", 1, "gateway", "", "", ""), stores, 3);
     log.openLog(1);
 
-    String requestId = UUID.randomUUID().toString();
+    var random = new SplittableRandom(1);
     long bidCount = rate * (WARM_UP_SECONDS + seconds);
     long startCpuNanos = 0;
     startNanos = System.nanoTime();
@@ -52,7 +52,7 @@ void main(String[] arguments) throws Exception {
         long delayNanos = startNanos + index * 1_000_000_000 / rate - System.nanoTime();
         if (delayNanos > 0) {
             log.requestSync();
-            Thread.sleep(Duration.ofNanos(delayNanos));
+            Thread.sleep(Duration.ofNanos(Math.max(delayNanos, 500_000)));
         }
         if (index == rate * WARM_UP_SECONDS) {
             latencyNanos.reset();
@@ -60,7 +60,8 @@ void main(String[] arguments) throws Exception {
         }
         long streamId = 200 + index % 12;
         long sequence = 50_000_000 + index / 12;
-        int campaignIndex = (int) (index % 40_000);
+        int campaignIndex = (int) Math.exp(random.nextDouble(Math.log(40_000)));
+        String requestId = new UUID(random.nextLong(), random.nextLong()).toString();
         log.appendReceipt(new Receipt(streamId, sequence, campaignIndex, 2500, System.currentTimeMillis(), requestId, "1"));
         log.appendOutcome(streamId, sequence, true);
     }

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt;
 
+import com.saltmarsh.receipt.storage.BlockSource;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -94,6 +95,27 @@ class ReceiptBackupTest {
     }
 
     @Test
+    void copiesBacklogInBatchesOfSeveralChunks() throws Exception {
+        gateway.log.openLog(7);
+        long position = 0;
+        for (long sequence = 0; sequence < 100_000; sequence += 1000) {
+            position = gateway.appendBids(8, sequence, sequence + 1000);
+        }
+        long lastPosition = position;
+        gateway.assignBackups(List.of(first.info));
+        waitUntil(() -> gateway.backedUpPosition == lastPosition);
+
+        assertThat(listExtents(first)).containsExactly(new Extent(7, 1, lastPosition));
+        try (var original = new StoreClient(gateway.transport, gateway.info);
+                var copy = new StoreClient(first.transport, first.info)) {
+            BlockSource copySource = (leaseId, start) -> copy.readBlocks(leaseId, start, Duration.ofSeconds(30));
+            copySource.requireSameBlocks(
+                    (leaseId, start) -> original.readBlocks(leaseId, start, Duration.ofSeconds(30)),
+                    new Extent(7, 1, lastPosition));
+        }
+    }
+
+    @Test
     void acknowledgesNothingWhileOnlyStoresInItsZoneWork() throws Exception {
         Path obstacle = Files.createFile(root.resolve("second/receipts/lease-7"));
         assignBackupsInTwoZones();
@@ -183,7 +205,7 @@ class ReceiptBackupTest {
             waitUntil(() -> {
                 // Each receipt fills one batch.
                 gateway.log.appendReceipt(
-                        new Receipt(8, sequence.getAndIncrement(), 0, 1000, 0, "x".repeat(300_000), "1"));
+                        new Receipt(8, sequence.getAndIncrement(), 0, 1000, 0, "x".repeat(800_000), "1"));
                 gateway.log.requestSync();
                 LockSupport.parkNanos(100_000_000);
                 return !listExtents(second).isEmpty();

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import java.util.ArrayList;
 import com.saltmarsh.protocol.cell.BackupSelector;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -28,7 +29,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class BackupShipper implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BackupShipper.class);
-    private static final Duration BATCH_INTERVAL = Duration.ofMillis(40);
+
+    /** Each batch costs every backup a sync. Until then, witnesses retain its offers. See journal/background-cpu.md. */
+    private static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
+
+    /** The last chunk of a batch can exceed it. A backup must store this much within the timeout. */
+    private static final int MAX_BATCH_BYTES = 768 << 10;
+
+    private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(10);
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CLOSE_TIMEOUT = SILENCE_TIMEOUT.multipliedBy(2);
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
@@ -45,9 +53,12 @@ public final class BackupShipper implements AutoCloseable {
         void onRecordLost(long leaseId, long position);
     }
 
+    private record Batch(List<StoreMessage> messages, long lastPosition) {}
+
     private final ReceiptStore store;
     private final StoreClients clients;
     private final Listener listener;
+    private final Thread thread = Thread.ofPlatform().daemon().name("receipt-backup").unstarted(this::runLoop);
     private final Map<Long, Long> syncedPositions = new ConcurrentSkipListMap<>();
     private final Map<Long, Long> backedUpPositions = new ConcurrentHashMap<>();
 
@@ -71,7 +82,7 @@ public final class BackupShipper implements AutoCloseable {
 
     public static BackupShipper start(ReceiptStore store, Transport transport, Listener listener) {
         var shipper = new BackupShipper(store, transport, listener);
-        Thread.ofPlatform().daemon().name("receipt-backup").start(shipper::runLoop);
+        shipper.thread.start();
         Thread.ofVirtual().name("receipt-backup-probe").start(() -> shipper.probeFailedStores(transport));
         return shipper;
     }
@@ -144,9 +155,9 @@ public final class BackupShipper implements AutoCloseable {
         if (sentPosition >= syncedPosition) {
             return false;
         }
-        List<Block> blocks;
+        Batch batch;
         try {
-            blocks = store.readBlocks(leaseId, sentPosition + 1);
+            batch = readBatch(leaseId, sentPosition, syncedPosition);
         } catch (IOException exception) {
             if (unreadableLeaseIds.add(leaseId)) {
                 LOG.warn("Cannot read leaseId={} for its backups: {}", leaseId, exception.getMessage());
@@ -158,8 +169,7 @@ public final class BackupShipper implements AutoCloseable {
             }
             return false;
         }
-        var batch = new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(blocks));
-        if (!sendToBackups(backups, batch)) {
+        if (!sendToBackups(backups, batch.messages())) {
             return false;
         }
         if (!backups.equals(lastBackups)) {
@@ -167,7 +177,7 @@ public final class BackupShipper implements AutoCloseable {
             LOG.info("Copying leaseId={} after position={} to backups={}", leaseId, sentPosition, names);
             lastBackups = backups;
         }
-        long position = blocks.getLast().lastPosition();
+        long position = batch.lastPosition();
         if (meetsFloor) {
             backedUpPositions.put(leaseId, position);
             listener.onBackedUp(leaseId, position);
@@ -177,9 +187,35 @@ public final class BackupShipper implements AutoCloseable {
         return position < syncedPosition;
     }
 
-    /** Returns whether all {@code backups} have synced {@code blocks}. */
-    private boolean sendToBackups(List<NodeInfo> backups, StoreMessage.Blocks blocks) {
-        backups.forEach(backup -> clients.getClient(backup).startRequest(blocks, SILENCE_TIMEOUT));
+    /** Throws only if the first record is unreadable, so that the records before a lost one still get their copies. */
+    private Batch readBatch(long leaseId, long sentPosition, long syncedPosition) throws IOException {
+        List<StoreMessage> messages = new ArrayList<>();
+        List<Block> chunk = store.readBlocks(leaseId, sentPosition + 1);
+        int byteCount = countBytes(chunk);
+        while (chunk.getLast().lastPosition() < syncedPosition
+                && byteCount < MAX_BATCH_BYTES
+                && messages.size() < StoreMessage.LeadingBlocks.MAX_COUNT) {
+            List<Block> nextChunk;
+            try {
+                nextChunk = store.readBlocks(leaseId, chunk.getLast().lastPosition() + 1);
+            } catch (IOException _) {
+                break;
+            }
+            messages.add(new StoreMessage.LeadingBlocks(Block.concatenateBlocks(chunk)));
+            chunk = nextChunk;
+            byteCount += countBytes(chunk);
+        }
+        messages.add(new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(chunk)));
+        return new Batch(messages, chunk.getLast().lastPosition());
+    }
+
+    private static int countBytes(List<Block> blocks) {
+        return blocks.stream().mapToInt(Block::getByteCount).sum();
+    }
+
+    /** Returns whether all {@code backups} have synced the blocks of {@code messages}. */
+    private boolean sendToBackups(List<NodeInfo> backups, List<StoreMessage> messages) {
+        backups.forEach(backup -> clients.getClient(backup).startRequest(messages, SILENCE_TIMEOUT));
         boolean isAcknowledged = true;
         for (NodeInfo backup : backups) {
             long startNanos = System.nanoTime();
@@ -234,7 +270,8 @@ public final class BackupShipper implements AutoCloseable {
                 && countLagRecords() > 0
                 && getSelector().hasWorkingStore()
                 && System.nanoTime() - deadlineNanos < 0) {
-            LockSupport.parkNanos(BATCH_INTERVAL.toNanos());
+            LockSupport.unpark(thread);
+            LockSupport.parkNanos(CLOSE_POLL_INTERVAL.toNanos());
         }
         isClosed = true;
     }

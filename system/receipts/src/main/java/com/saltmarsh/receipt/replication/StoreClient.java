@@ -55,18 +55,23 @@ public final class StoreClient implements AutoCloseable {
 
     public <T extends StoreMessage> T sendRequest(StoreMessage request, Class<T> replyType, Duration timeout)
             throws IOException {
-        startRequest(request, timeout);
+        startRequest(List.of(request), timeout);
         return awaitReply(replyType);
     }
 
-    /** Sends {@code request} without blocking. {@link #awaitReply} must precede the next request. */
-    void startRequest(StoreMessage request, Duration timeout) {
+    /** Sends the {@code messages} of one request without blocking. {@link #awaitReply} must precede the next request. */
+    void startRequest(List<StoreMessage> messages, Duration timeout) {
         this.timeout = timeout;
         deadlineNanos = System.nanoTime() + timeout.toNanos();
         if (session == null || session.connection().isClosed()) {
             session = openSession();
         }
-        session.connection().sendValue(StoreMessage.CODEC, request, new WireWriter());
+        FramedConnection connection = session.connection();
+        // One task, so that the loop wakes up and flushes once.
+        connection.getEventLoop().execute(() -> {
+            var buffer = new WireWriter();
+            messages.forEach(message -> connection.sendValue(StoreMessage.CODEC, message, buffer));
+        });
     }
 
     <T extends StoreMessage> T awaitReply(Class<T> replyType) throws IOException {

@@ -45,7 +45,8 @@ public sealed interface StoreMessage {
             ReadChanges.class,
             Changes.class,
             ListLedgerExtents.class,
-            ListClusterExtents.class));
+            ListClusterExtents.class,
+            LeadingBlocks.class));
 
     /** The request succeeded, and its effect is durable. */
     record Done() implements StoreMessage {}
@@ -77,6 +78,16 @@ public sealed interface StoreMessage {
     /** Consecutive encoded blocks. As a request, it asks the store to keep them. */
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
     record Blocks(long leaseId, byte[] bytes) implements StoreMessage {}
+
+    /**
+     * The blocks before those of the next {@link Blocks} request, which syncs them too. It gets no reply. One large message
+     * would stall a gateway, like any large array.
+     */
+    @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
+    record LeadingBlocks(byte[] bytes) implements StoreMessage {
+        /** The most that precede one request. */
+        static final int MAX_COUNT = 7;
+    }
 
     /** Asks the store to fetch {@code extents} from another store, as far as its rate limit allows in the duration. */
     record CopyExtents(Addressee source, List<Extent> extents, long durationMillis) implements StoreMessage {}

@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import java.util.ArrayList;
 import com.saltmarsh.os.BackgroundPriority;
 import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.model.Extent;
@@ -48,6 +49,10 @@ public final class StoreServer implements ConnectionListener {
     private final ExecutorService worker = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("receipt-store").factory());
 
+
+    /** Belongs to the worker while {@link #isBusy}, and otherwise to the loop. */
+    private final List<byte[]> leadingChunks = new ArrayList<>();
+
     private boolean isLowPriority;
 
     public StoreServer(
@@ -73,10 +78,18 @@ public final class StoreServer implements ConnectionListener {
 
     @Override
     public void onFrame(FramedConnection connection, byte[] bytes, int offset, int length) {
-        if (isBusy.getAndSet(true)) {
+        if (isBusy.get()) {
             throw new WireFormatException("a request arrived before the reply to the previous one");
         }
         StoreMessage request = FramedConnection.readValue(StoreMessage.CODEC, bytes, offset, length);
+        if (request instanceof StoreMessage.LeadingBlocks(byte[] chunk)) {
+            if (leadingChunks.size() == StoreMessage.LeadingBlocks.MAX_COUNT) {
+                throw new WireFormatException("a request has more than %d leading chunks".formatted(leadingChunks.size()));
+            }
+            leadingChunks.add(chunk);
+            return;
+        }
+        isBusy.set(true);
         worker.execute(() -> {
             StoreMessage reply;
             try {
@@ -85,6 +98,7 @@ public final class StoreServer implements ConnectionListener {
                 LOG.warn("A receipt store request of peer={} failed: {}", connection, exception.toString());
                 reply = new StoreMessage.Failure(Failures.describeFailure(exception));
             }
+            leadingChunks.clear();
             isBusy.set(false);
             connection.sendValue(StoreMessage.CODEC, reply, new WireWriter());
         });
@@ -138,7 +152,8 @@ public final class StoreServer implements ConnectionListener {
                 new StoreMessage.Blocks(leaseId, Block.concatenateBlocks(store.readBlocks(leaseId, position)));
             case StoreMessage.Blocks(long leaseId, byte[] bytes) -> {
                 store.getDirectory().getMembershipFiles().requireAcceptedLedger();
-                store.storeBlocks(leaseId, Block.decodeAll(leaseId, bytes));
+                leadingChunks.add(bytes);
+                store.storeBlocks(leaseId, Block.decodeAll(leaseId, leadingChunks));
                 yield new StoreMessage.Done();
             }
 

@@ -36,16 +36,23 @@ public record Block(long firstPosition, long lastPosition, ByteBuffer bytes) {
 
     /** Decodes consecutive blocks, and throws unless all of {@code bytes} is valid. */
     public static List<Block> decodeAll(long leaseId, byte[] bytes) throws IOException {
+        return decodeAll(leaseId, List.of(bytes));
+    }
+
+    /** Each of {@code chunks} starts with a block, which follows the last one of the previous chunk. */
+    public static List<Block> decodeAll(long leaseId, List<byte[]> chunks) throws IOException {
         List<Block> blocks = new ArrayList<>();
-        ByteBuffer buffer = ByteBuffer.wrap(bytes);
-        int offset = 0;
-        while (offset < bytes.length) {
-            Block block = tryDecode(leaseId, buffer, offset);
-            if (block == null || (!blocks.isEmpty() && block.firstPosition != blocks.getLast().lastPosition + 1)) {
-                throw new IOException("the block of leaseId=%d at offset=%d is invalid".formatted(leaseId, offset));
+        for (byte[] bytes : chunks) {
+            ByteBuffer buffer = ByteBuffer.wrap(bytes);
+            int offset = 0;
+            while (offset < bytes.length) {
+                Block block = tryDecode(leaseId, buffer, offset);
+                if (block == null || (!blocks.isEmpty() && block.firstPosition != blocks.getLast().lastPosition + 1)) {
+                    throw new IOException("the block of leaseId=%d at offset=%d is invalid".formatted(leaseId, offset));
+                }
+                blocks.add(block);
+                offset += block.getByteCount();
             }
-            blocks.add(block);
-            offset += block.getByteCount();
         }
         return blocks;
     }

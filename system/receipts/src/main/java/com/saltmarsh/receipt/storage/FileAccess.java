@@ -30,6 +30,22 @@ final class FileAccess {
         }
     }
 
+    /** Writes {@code blocks} in pieces of about {@link Segment#CHUNK_BYTES}. */
+    static void writeBlocks(FileChannel channel, long offset, List<Block> blocks) throws IOException {
+        long pieceOffset = offset;
+        int pieceBytes = 0;
+        int firstIndex = 0;
+        for (int endIndex = 1; endIndex <= blocks.size(); endIndex++) {
+            pieceBytes += blocks.get(endIndex - 1).getByteCount();
+            if (endIndex == blocks.size() || pieceBytes + blocks.get(endIndex).getByteCount() > Segment.CHUNK_BYTES) {
+                writeBytes(channel, pieceOffset, ByteBuffer.wrap(Block.concatenateBlocks(blocks.subList(firstIndex, endIndex))));
+                pieceOffset += pieceBytes;
+                pieceBytes = 0;
+                firstIndex = endIndex;
+            }
+        }
+    }
+
     static void createDirectory(Path directory) throws IOException {
         Files.createDirectories(directory);
         syncDirectory(directory.resolve(".."));

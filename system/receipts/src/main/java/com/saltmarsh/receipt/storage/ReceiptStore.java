@@ -222,7 +222,7 @@ public final class ReceiptStore implements LogSource {
             if (isNew) {
                 new SegmentHeader(leaseId, SegmentHeader.FileIdentity.NONE, false).write(channel);
             }
-            FileAccess.writeBytes(channel, segment.getByteCount(), ByteBuffer.wrap(Block.concatenateBlocks(blocks)));
+            FileAccess.writeBlocks(channel, segment.getByteCount(), blocks);
             channel.force(false);
         } catch (IOException exception) {
             if (isNew) {

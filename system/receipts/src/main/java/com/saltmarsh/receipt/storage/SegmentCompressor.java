@@ -20,8 +20,11 @@ public final class SegmentCompressor implements AutoCloseable {
     private static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
     private static final Duration FAILURE_DELAY = Duration.ofMinutes(1);
     private static final Duration IDLE_COPY_AGE = Duration.ofHours(1);
-    /** After each chunk of 128 KiB, so that compression reads at most 32 MiB/s from the bid path's disk. */
-    private static final Duration CHUNK_PAUSE = Duration.ofMillis(4);
+    /** Keeps the log's syncs from queueing behind much data. */
+    private static final int SYNC_INTERVAL_BYTES = 512 << 10;
+
+    /** After each sync, so that compression writes at most 32 MiB/s to the bid path's disk. */
+    private static final Duration SYNC_PAUSE = Duration.ofMillis(16);
 
     private final ReceiptStore store;
     private final CountDownLatch closed = new CountDownLatch(1);
@@ -81,15 +84,18 @@ public final class SegmentCompressor implements AutoCloseable {
                 header.toCompressed(segment.isOriginal() ? SegmentHeader.FileIdentity.read(file) : header.identity())
                         .write(channel);
                 long offset = SegmentHeader.BYTE_COUNT;
+                long syncedOffset = 0;
                 long position = segment.firstPosition;
                 while (position <= segment.getLastPosition()) {
                     Block frame = CompressedFrame.encode(segment.leaseId, store.readBlocks(segment, position));
                     FileAccess.writeBytes(channel, offset, frame.bytes());
-                    // A sync for each frame keeps the log's syncs from queueing behind much data.
-                    channel.force(false);
                     offset += frame.getByteCount();
                     position = frame.lastPosition() + 1;
-                    LockSupport.parkNanos(CHUNK_PAUSE.toNanos());
+                    if (offset - syncedOffset >= SYNC_INTERVAL_BYTES) {
+                        channel.force(false);
+                        syncedOffset = offset;
+                        LockSupport.parkNanos(SYNC_PAUSE.toNanos());
+                    }
                 }
                 channel.force(true);
             }

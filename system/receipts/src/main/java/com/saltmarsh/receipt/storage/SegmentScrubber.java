@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.storage;
 
+import com.saltmarsh.os.BackgroundPriority;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -37,6 +38,7 @@ public final class SegmentScrubber implements AutoCloseable {
     }
 
     private void runLoop() {
+        BackgroundPriority.lowerCurrentThread();
         try {
             do {
                 List<Segment> segments = store.listSegments();

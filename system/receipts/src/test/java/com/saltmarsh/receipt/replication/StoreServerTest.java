@@ -1,5 +1,6 @@
 package com.saltmarsh.receipt.replication;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -52,7 +53,7 @@ class StoreServerTest {
                 });
                 var client = new StoreClient(node.transport, node.info)) {
             for (int count = 0; count < 8; count++) {
-                client.startRequest(LIST_ARCHIVE, TIMEOUT);
+                client.startRequest(List.of(LIST_ARCHIVE), TIMEOUT);
                 started.acquire();
                 client.close();
             }
