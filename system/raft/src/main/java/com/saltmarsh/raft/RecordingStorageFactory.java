@@ -1,5 +1,6 @@
 package com.saltmarsh.raft;
 
+import org.jspecify.annotations.Nullable;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -47,6 +48,17 @@ final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
     @Override
     public LogStorage createLogStorage(String uri, RaftOptions options) {
         return new RocksDBLogStorage(uri, options) {
+            /** JRaft reads and decodes this entry for each request and heartbeat, only to get its term. */
+            private volatile @Nullable LogEntry lastEntry;
+
+            @Override
+            public @Nullable LogEntry getEntry(long index) {
+                LogEntry cached = lastEntry;
+                return cached != null && cached.getId().getIndex() == index && index >= getFirstLogIndex()
+                        ? cached
+                        : super.getEntry(index);
+            }
+
             @Override
             public int appendEntries(List<LogEntry> entries) {
                 return logTimer.timeWrite(() -> {
@@ -61,7 +73,8 @@ final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
                                                 Objects.requireNonNullElse(entry.getOldPeers(), List.of())));
                             }
                         }
-                        var lastId = entries.get(appendedCount - 1).getId();
+                        lastEntry = entries.get(appendedCount - 1);
+                        var lastId = lastEntry.getId();
                         recorder.recordLastLogId(new LogId(lastId.getTerm(), lastId.getIndex()));
                     }
                     return appendedCount;
@@ -87,6 +100,7 @@ final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
 
             // An entry that the log lacks is in the snapshot, and its term is then not compared.
             private void recordLastIndex(long index) {
+                lastEntry = null;
                 LogEntry entry = getEntry(index);
                 recorder.recordLastLogId(
                         new LogId(entry == null ? 0 : entry.getId().getTerm(), index));

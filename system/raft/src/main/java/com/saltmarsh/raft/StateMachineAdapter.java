@@ -1,5 +1,11 @@
 package com.saltmarsh.raft;
 
+import org.apache.commons.io.function.Uncheck;
+import org.apache.commons.io.function.IORunnable;
+import com.saltmarsh.os.BackgroundPriority;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
@@ -97,14 +103,26 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
             Consumer<WireWriter> view = stateMachine.captureSnapshot();
             blockingExecutor.execute(() -> {
                 try {
-                    SnapshotFiles.writeSnapshot(writer, capturedSequence, view, stateMachine.listAttachedFiles());
+                    runAtLowPriority(() -> SnapshotFiles.writeSnapshot(
+                            writer, capturedSequence, view, stateMachine.listAttachedFiles()));
                     done.run(Status.OK());
-                } catch (IOException | RuntimeException exception) {
-                    listener.handleFailure(exception);
-                    done.run(new Status(RaftError.EIO, "%s", exception));
+                } catch (CompletionException exception) {
+                    listener.handleFailure(Objects.requireNonNull(exception.getCause()));
+                    done.run(new Status(RaftError.EIO, "%s", exception.getCause()));
                 }
             });
         });
+    }
+
+    /** Uses a new thread, because a thread cannot regain its priority, and passes it on to those that it starts. */
+    private static void runAtLowPriority(IORunnable task) {
+        CompletableFuture.runAsync(
+                        () -> {
+                            BackgroundPriority.lowerCurrentThread();
+                            Uncheck.run(task);
+                        },
+                        Thread.ofPlatform().daemon().name("raft-snapshot")::start)
+                .join();
     }
 
     @Override
