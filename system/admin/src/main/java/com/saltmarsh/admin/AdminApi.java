@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import java.util.function.LongConsumer;
 import static com.saltmarsh.security.Scope.ADMIN;
 import static com.saltmarsh.security.Scope.READ_ONLY;
 
@@ -49,15 +50,16 @@ public final class AdminApi {
     /** Starts the samples from which the campaign list computes spend rates, and reports their age. Must precede the first request. */
     public void startSamplingSpend() {
         ScheduledExecutorService executor = Executors.newScheduledThreadPool(
-                2, Thread.ofPlatform().name("spend-sampler-", 0).daemon().factory());
+                1, Thread.ofPlatform().name("spend-sampler-", 0).daemon().factory());
         var _ = executor.scheduleWithFixedDelay(
                 this::sampleSpend, 0, DeliveryMonitor.SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         var _ = executor.scheduleWithFixedDelay(explain::dropIdleIndex, 1, 1, TimeUnit.MINUTES);
-        startSamplingReportAges(executor);
     }
 
-    void startSamplingReportAges(ScheduledExecutorService executor) {
-        reportAges.startSampling(executor);
+    /** Returns the listener of the replica's periodic read barriers, which takes the start time of each. */
+    public LongConsumer startMonitoringReportAges() {
+        reportAges.startMonitoring();
+        return reportAges::recordBarrier;
     }
 
     void sampleSpend() {

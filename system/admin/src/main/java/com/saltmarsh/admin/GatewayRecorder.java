@@ -25,9 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /** The {@link RestoreRecorder} of a wallet replica, and the leader's tasks that keep its copies current. */
 final class GatewayRecorder implements RestoreRecorder {
-    private static final Logger LOG = LoggerFactory.getLogger(GatewayRecorder.class);
-    /** A gateway that starts waits for up to two rounds of the membership. */
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
     private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
     /** Each round sends all settlements again. */
@@ -35,12 +33,6 @@ final class GatewayRecorder implements RestoreRecorder {
 
     private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_ATTEMPTS = 10;
-
-    /** One attempt to bring a copy up to date. */
-    private interface Round {
-        /** Returns whether it succeeded. */
-        boolean runRound(StoreClients clients) throws InterruptedException;
-    }
 
     private final LedgerClient ledgerClient;
     private final Supplier<StoreClients> clientFactory;
@@ -68,21 +60,22 @@ final class GatewayRecorder implements RestoreRecorder {
 
     /** Starts threads that run until the process exits, and work while {@code isLeader} holds. */
     void startLeaderTasks(BooleanSupplier isLeader) {
-        startTask("membership", isLeader, ROUND_INTERVAL, LedgerView::getClusterHistory, clients -> {
-            runMembershipRound(clients);
-            return true;
-        });
-        startTask("campaigns", isLeader, ROUND_INTERVAL, LedgerView::getClusterHistory, _ -> copyCampaigns());
-        startTask(
-                "settlements",
-                isLeader,
-                SETTLEMENT_INTERVAL,
-                ledger -> List.of(
-                        ledger.getClusterHistory(),
-                        ledger.getRecoveredReceipts().size(),
-                        DailyRow.toEpochDay(ledger.getTimeMillis()),
-                        ledger.getPrunedReceipts().pruneCount()),
-                this::copySettlementsAndDays);
+        List<LeaderTasks.Task> tasks = List.of(
+                new LeaderTasks.Task("membership", ROUND_INTERVAL, LedgerView::getClusterHistory, clients -> {
+                    runMembershipRound(clients);
+                    return true;
+                }),
+                new LeaderTasks.Task("campaigns", ROUND_INTERVAL, LedgerView::getClusterHistory, _ -> copyCampaigns()),
+                new LeaderTasks.Task(
+                        "settlements",
+                        SETTLEMENT_INTERVAL,
+                        ledger -> List.of(
+                                ledger.getClusterHistory(),
+                                ledger.getRecoveredReceipts().size(),
+                                DailyRow.toEpochDay(ledger.getTimeMillis()),
+                                ledger.getPrunedReceipts().pruneCount()),
+                        this::copySettlementsAndDays));
+        new LeaderTasks(ledgerClient, clientFactory, isLeader).startTasks(tasks);
     }
 
     @Override
@@ -109,7 +102,7 @@ final class GatewayRecorder implements RestoreRecorder {
                                         RECORD_TIMEOUT.toSeconds(),
                                         gatewayNames.isEmpty() ? "a gateway" : "one of gateways=" + gatewayNames));
             }
-            Thread.sleep(POLL_INTERVAL);
+            Thread.sleep(RETRY_INTERVAL);
         }
     }
 
@@ -178,7 +171,7 @@ final class GatewayRecorder implements RestoreRecorder {
     private boolean copyCampaigns() throws InterruptedException {
         TableCopier.Result result = TableCopier.Result.OUTDATED;
         for (int attempt = 0; attempt < MAX_ATTEMPTS && result == TableCopier.Result.OUTDATED; attempt++) {
-            Thread.sleep(POLL_INTERVAL.multipliedBy(attempt));
+            Thread.sleep(RETRY_INTERVAL.multipliedBy(attempt));
             LedgerView ledger = copyLocalLedger();
             RestoreTable table = RecordedCampaigns.createTable(ledger);
             result = isRecordable(ledger) && publishRestore(ledger)
@@ -216,48 +209,5 @@ final class GatewayRecorder implements RestoreRecorder {
     /** Needs no read barrier, because a store keeps the later of two states. */
     private LedgerView copyLocalLedger() {
         return new Ledger(ledgerClient.readLocalLedger(LedgerView::captureQuerySnapshot));
-    }
-
-    /** Runs {@code round} once in each {@code interval}, and when the leases, the nodes or the result of {@code trigger} change. */
-    private void startTask(
-            String name,
-            BooleanSupplier isLeader,
-            Duration interval,
-            Function<LedgerView, Object> trigger,
-            Round round) {
-        Thread.ofPlatform().daemon().name("record-" + name).start(() -> {
-            List<Object> recordedState = List.of();
-            long nextRoundNanos = System.nanoTime();
-            try (StoreClients clients = clientFactory.get()) {
-                while (true) {
-                    Thread.sleep(POLL_INTERVAL);
-                    if (!isLeader.getAsBoolean()) {
-                        continue;
-                    }
-                    List<Object> state = ledgerClient.readLocalLedger(ledger -> List.of(
-                            ledger.getLeaseTable().getLeases().stream()
-                                    .map(CellLease::getId)
-                                    .toList(),
-                            List.copyOf(ledger.getNodes()),
-                            trigger.apply(ledger)));
-                    if (!state.equals(recordedState) || System.nanoTime() - nextRoundNanos >= 0) {
-                        recordedState = state;
-                        Duration delay = tryRunRound(name, round, clients) ? interval : ROUND_INTERVAL;
-                        nextRoundNanos = System.nanoTime() + delay.toNanos();
-                    }
-                }
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-            }
-        });
-    }
-
-    private static boolean tryRunRound(String name, Round round, StoreClients clients) throws InterruptedException {
-        try {
-            return round.runRound(clients);
-        } catch (RuntimeException exception) {
-            LOG.warn("Copying the {} to the gateways failed, and will be repeated: {}", name, exception.toString());
-            return false;
-        }
     }
 }

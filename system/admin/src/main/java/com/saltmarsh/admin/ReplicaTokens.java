@@ -1,15 +1,23 @@
 package com.saltmarsh.admin;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.List;
+import java.util.Collections;
+import java.util.function.LongConsumer;
 import com.saltmarsh.protocol.model.TokenTable;
 import java.io.IOException;
 import java.time.Duration;
 
-/** Renews a wallet replica's lease on the tokens of its ledger. Each renewal is a read barrier. */
+/**
+ * Renews a wallet replica's lease on the tokens of its ledger. Each renewal is a read barrier, which costs the group about as
+ * many packets as a commit, so it is the replica's only periodic one. See journal/background-cpu.md.
+ */
 public final class ReplicaTokens {
     /** A replica or a gateway loses up to this fraction of its token lease in an outage. */
     private static final int RENEWALS_PER_TTL = 40;
 
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(25);
+    private static final Duration MAX_INTERVAL = Duration.ofMillis(250);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
 
     private final LedgerClient ledgerClient;
     private final NodeTokens tokens;
@@ -30,13 +38,16 @@ public final class ReplicaTokens {
         this.restoredTokens = restoredTokens;
     }
 
-    public void startRenewing() {
+    /** {@code barrierListener} runs after each renewal, and gets the {@link System#nanoTime} before its barrier. */
+    public void startRenewing(LongConsumer barrierListener) {
         restoredTokens.startMerging();
-        long renewalThresholdNanos =
-                leaseTtl.minus(leaseTtl.dividedBy(RENEWALS_PER_TTL)).toNanos();
-        TokenThreads.startRepeating("token-lease", CHECK_INTERVAL, () -> {
-            if (tokens.getStore().getRemainingNanos(System.nanoTime()) < renewalThresholdNanos) {
-                renewLease();
+        Duration interval = Collections.min(List.of(leaseTtl.dividedBy(RENEWALS_PER_TTL), MAX_INTERVAL));
+        TokenThreads.startRepeating("token-lease", RETRY_INTERVAL, () -> {
+            long startNanos = System.nanoTime();
+            renewLease();
+            barrierListener.accept(startNanos);
+            if (tokens.getStore().getRemainingNanos(System.nanoTime()) > 0) {
+                LockSupport.parkNanos(startNanos + interval.minus(RETRY_INTERVAL).toNanos() - System.nanoTime());
             }
         });
     }

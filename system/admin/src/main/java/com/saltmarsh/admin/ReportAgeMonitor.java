@@ -27,11 +27,7 @@ import org.slf4j.LoggerFactory;
  * timestamp from the reply to that commit, so the next one covers every bid sent before the barrier's start.
  */
 final class ReportAgeMonitor {
-    private static final Logger LOG = LoggerFactory.getLogger(ReportAgeMonitor.class);
     private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(SpendReport.MAX_AGE_MILLIS);
-    /** A report can count as stale by this much too early. */
-    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
-
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
     /** Allows for three reports of each cell. */
     private static final int MAX_RETRY_COUNT = 20;
@@ -62,10 +58,16 @@ final class ReportAgeMonitor {
     }
 
     /** Must be called before the first request. Without it, no lease is overdue. */
-    void startSampling(ScheduledExecutorService executor) {
+    void startMonitoring() {
         isStarted = true;
-        var _ = executor.scheduleWithFixedDelay(
-                this::takePeriodicSample, 0, SAMPLE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Follows a periodic read barrier that started at {@code barrierNanos}. A report can count as stale by up to twice their
+     * interval too early.
+     */
+    void recordBarrier(long barrierNanos) {
+        var _ = ledgerClient.readLocalLedger(ledger -> recordSample(ledger, barrierNanos));
     }
 
     /**
@@ -87,17 +89,6 @@ final class ReportAgeMonitor {
         }
         return overdueLeases.stream()
                 .collect(Collectors.toUnmodifiableMap(OverdueLease::leaseId, OverdueLease::reportedUntilMillis));
-    }
-
-    private void takePeriodicSample() {
-        try {
-            var _ = takeSample(Duration.ofNanos(MAX_AGE_NANOS));
-        } catch (HttpProblem _) {
-            // No quorum answered. The bounds remain valid.
-        } catch (RuntimeException exception) {
-            // An exception would cancel all later runs of the scheduled task.
-            LOG.error("Sampling the age of reports failed", exception);
-        }
     }
 
     private List<OverdueLease> takeSample(Duration barrierTimeout) {

@@ -23,17 +23,10 @@ class ReportAgeTest extends AdminApiFixture {
     private static final long SKEW_MILLIS = 6_000;
     private static final String REPORT_PATH = "/v1/campaigns/sale/spend";
 
-    private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
-
     @BeforeEach
     void openCell() {
         wallet.clockStep = Duration.ZERO;
         var _ = wallet.openCell(40_000);
-    }
-
-    @AfterEach
-    void stopSampling() {
-        executor.shutdownNow();
     }
 
     @Test
@@ -123,14 +116,13 @@ class ReportAgeTest extends AdminApiFixture {
     @Test
     void awaitsReportsOfLiveCellAfterStart() {
         wallet.ledgerListener = _ -> applyReport(0);
-        api.startSamplingReportAges(executor);
+        startWithoutPeriodicSamples();
         assertThat(admin.getJson(REPORT_PATH).required("stale").asBoolean()).isFalse();
     }
 
-    /** A concurrent sample would make the test's changes of the clock racy. */
+    /** Takes only the first sample of a replica. A concurrent one would make the test's changes of the clock racy. */
     private void startWithoutPeriodicSamples() {
-        api.startSamplingReportAges(executor);
-        executor.close();
+        api.startMonitoringReportAges().accept(wallet.getNanos());
     }
 
     private void applyReport(long skewMillis) {

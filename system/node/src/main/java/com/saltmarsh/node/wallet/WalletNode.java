@@ -139,13 +139,6 @@ public final class WalletNode {
                         () -> tokenService));
 
         wallet.startDelegation(minDelegatedCellCount, process.getTls(), options.getAdvertisedPeerAddress());
-        new ReplicaTokens(
-                        wallet,
-                        process.getNodeTokens(),
-                        timeouts.leaseTtl(),
-                        tokenMigration,
-                        RestoredTokens.create(wallet, transport, receipts::createClients))
-                .startRenewing();
         var router = new Router();
         new HealthEndpoints(
                         process.getRegistry(),
@@ -155,6 +148,13 @@ public final class WalletNode {
         var adminApi = new AdminApi(wallet, clock, timeouts, receiptApi.getRestoreRecorder());
         adminApi.addRoutes(router);
         adminApi.startSamplingSpend();
+        new ReplicaTokens(
+                        wallet,
+                        process.getNodeTokens(),
+                        timeouts.leaseTtl(),
+                        tokenMigration,
+                        RestoredTokens.create(wallet, transport, receipts::createClients))
+                .startRenewing(adminApi.startMonitoringReportAges());
         new TimeApi(wallet, raftConfig.address(), wallet::measureClockOffsets).addRoutes(router);
         new PricerApi(wallet).addRoutes(router);
         new UpgradeApi(wallet).addRoutes(router);
