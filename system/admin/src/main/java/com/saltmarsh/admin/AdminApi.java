@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import java.util.function.LongConsumer;
 import static com.saltmarsh.security.Scope.ADMIN;
 import static com.saltmarsh.security.Scope.READ_ONLY;
 
@@ -11,6 +10,7 @@ import com.saltmarsh.protocol.Timeouts;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /** The HTTP API of campaigns, spend and cluster state, which every wallet replica serves. */
 public final class AdminApi {

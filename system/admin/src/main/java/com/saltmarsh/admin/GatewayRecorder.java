@@ -2,7 +2,6 @@ package com.saltmarsh.admin;
 
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
-import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.ClusterHistory;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerView;
@@ -18,10 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The {@link RestoreRecorder} of a wallet replica, and the leader's tasks that keep its copies current. */
 final class GatewayRecorder implements RestoreRecorder {

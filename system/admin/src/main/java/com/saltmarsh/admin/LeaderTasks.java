@@ -67,7 +67,9 @@ final class LeaderTasks {
 
     private static List<List<Object>> readStates(List<Task> tasks, LedgerView ledger) {
         List<Object> topology = List.of(
-                ledger.getLeaseTable().getLeases().stream().map(CellLease::getId).toList(),
+                ledger.getLeaseTable().getLeases().stream()
+                        .map(CellLease::getId)
+                        .toList(),
                 List.copyOf(ledger.getNodes()));
         return tasks.stream()
                 .map(task -> List.of(topology, task.trigger().apply(ledger)))
@@ -96,7 +98,10 @@ final class LeaderTasks {
         try {
             return task.round().runRound(clients);
         } catch (RuntimeException exception) {
-            LOG.warn("Copying the {} to the gateways failed, and will be repeated: {}", task.name(), exception.toString());
+            LOG.warn(
+                    "Copying the {} to the gateways failed, and will be repeated: {}",
+                    task.name(),
+                    exception.toString());
             return false;
         }
     }

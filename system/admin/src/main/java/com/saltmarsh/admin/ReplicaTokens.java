@@ -1,12 +1,12 @@
 package com.saltmarsh.admin;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.List;
-import java.util.Collections;
-import java.util.function.LongConsumer;
 import com.saltmarsh.protocol.model.TokenTable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 
 /**
  * Renews a wallet replica's lease on the tokens of its ledger. Each renewal is a read barrier, which costs the group about as
@@ -47,7 +47,8 @@ public final class ReplicaTokens {
             renewLease();
             barrierListener.accept(startNanos);
             if (tokens.getStore().getRemainingNanos(System.nanoTime()) > 0) {
-                LockSupport.parkNanos(startNanos + interval.minus(RETRY_INTERVAL).toNanos() - System.nanoTime());
+                LockSupport.parkNanos(
+                        startNanos + interval.minus(RETRY_INTERVAL).toNanos() - System.nanoTime());
             }
         });
     }

@@ -1,6 +1,5 @@
 package com.saltmarsh.raft;
 
-import org.jspecify.annotations.Nullable;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates JRaft's storage, which times each write, and tells the {@link RestartRecorder} of each change. JRaft acknowledges or
@@ -48,7 +48,7 @@ final class RecordingStorageFactory extends DefaultJRaftServiceFactory {
     @Override
     public LogStorage createLogStorage(String uri, RaftOptions options) {
         return new RocksDBLogStorage(uri, options) {
-            /** JRaft reads and decodes this entry for each request and heartbeat, only to get its term. */
+            // JRaft reads and decodes this entry for each request and heartbeat, only to get its term.
             private volatile @Nullable LogEntry lastEntry;
 
             @Override

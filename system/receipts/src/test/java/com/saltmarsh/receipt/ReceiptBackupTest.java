@@ -1,6 +1,5 @@
 package com.saltmarsh.receipt;
 
-import com.saltmarsh.receipt.storage.BlockSource;
 import static com.saltmarsh.receipt.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,6 +14,7 @@ import com.saltmarsh.protocol.model.Receipt;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.receipt.replication.StoreClient;
 import com.saltmarsh.receipt.replication.StoreMessage;
+import com.saltmarsh.receipt.storage.BlockSource;
 import com.saltmarsh.transport.Address;
 import com.saltmarsh.transport.ConnectionListener;
 import com.saltmarsh.transport.ServerSocket;

@@ -1,6 +1,5 @@
 package com.saltmarsh.receipt.replication;
 
-import java.util.ArrayList;
 import com.saltmarsh.protocol.cell.BackupSelector;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -9,6 +8,7 @@ import com.saltmarsh.receipt.storage.ReceiptStore;
 import com.saltmarsh.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -58,7 +58,8 @@ public final class BackupShipper implements AutoCloseable {
     private final ReceiptStore store;
     private final StoreClients clients;
     private final Listener listener;
-    private final Thread thread = Thread.ofPlatform().daemon().name("receipt-backup").unstarted(this::runLoop);
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("receipt-backup").unstarted(this::runLoop);
     private final Map<Long, Long> syncedPositions = new ConcurrentSkipListMap<>();
     private final Map<Long, Long> backedUpPositions = new ConcurrentHashMap<>();
 

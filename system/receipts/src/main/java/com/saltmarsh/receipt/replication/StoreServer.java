@@ -1,6 +1,5 @@
 package com.saltmarsh.receipt.replication;
 
-import java.util.ArrayList;
 import com.saltmarsh.os.BackgroundPriority;
 import com.saltmarsh.protocol.ledger.ArchiveLayout;
 import com.saltmarsh.protocol.model.Extent;
@@ -19,6 +18,7 @@ import com.saltmarsh.wire.WireWriter;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -48,7 +48,6 @@ public final class StoreServer implements ConnectionListener {
     private final AtomicBoolean isBusy = new AtomicBoolean();
     private final ExecutorService worker = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("receipt-store").factory());
-
 
     /** Belongs to the worker while {@link #isBusy}, and otherwise to the loop. */
     private final List<byte[]> leadingChunks = new ArrayList<>();
@@ -84,7 +83,8 @@ public final class StoreServer implements ConnectionListener {
         StoreMessage request = FramedConnection.readValue(StoreMessage.CODEC, bytes, offset, length);
         if (request instanceof StoreMessage.LeadingBlocks(byte[] chunk)) {
             if (leadingChunks.size() == StoreMessage.LeadingBlocks.MAX_COUNT) {
-                throw new WireFormatException("a request has more than %d leading chunks".formatted(leadingChunks.size()));
+                throw new WireFormatException(
+                        "a request has more than %d leading chunks".formatted(leadingChunks.size()));
             }
             leadingChunks.add(chunk);
             return;

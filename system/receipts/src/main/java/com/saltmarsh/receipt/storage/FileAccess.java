@@ -38,7 +38,10 @@ final class FileAccess {
         for (int endIndex = 1; endIndex <= blocks.size(); endIndex++) {
             pieceBytes += blocks.get(endIndex - 1).getByteCount();
             if (endIndex == blocks.size() || pieceBytes + blocks.get(endIndex).getByteCount() > Segment.CHUNK_BYTES) {
-                writeBytes(channel, pieceOffset, ByteBuffer.wrap(Block.concatenateBlocks(blocks.subList(firstIndex, endIndex))));
+                writeBytes(
+                        channel,
+                        pieceOffset,
+                        ByteBuffer.wrap(Block.concatenateBlocks(blocks.subList(firstIndex, endIndex))));
                 pieceOffset += pieceBytes;
                 pieceBytes = 0;
                 firstIndex = endIndex;

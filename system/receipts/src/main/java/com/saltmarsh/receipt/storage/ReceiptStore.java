@@ -2,7 +2,6 @@ package com.saltmarsh.receipt.storage;
 
 import com.saltmarsh.protocol.model.Extent;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
