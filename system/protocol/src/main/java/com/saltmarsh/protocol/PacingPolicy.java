@@ -11,11 +11,9 @@ public final class PacingPolicy {
     public static final int MAX_THROTTLED_REFILLS_PER_REPORT = 512;
     /** A release that is later than this is not waited for. */
     public static final long RELEASE_HORIZON_MILLIS = 60_000;
-    /** A price that stays unspent in a cell for this long shows that grants would be rare. */
-    public static final long MAX_SURPLUS_TIMEOUT_MILLIS = 1000;
+    /** A campaign gets grants only while they and its refill requests are further apart than this. */
+    public static final long IDLE_TIMEOUT_MILLIS = 1000;
 
-    /** A refill and the report of its spend take this long. */
-    private static final long MIN_SURPLUS_TIMEOUT_MILLIS = 150;
     /** With a burst of 60 s, a campaign whose demand is far above its rate costs about one refill a second. */
     private static final int BATCHES_PER_BURST = 64;
 
@@ -26,19 +24,19 @@ public final class PacingPolicy {
         return unspent < Math.max(pricing.bidPriceMicros(), burst / 4);
     }
 
-    /** Returns the released and unspent money at which throttling ends, if it lasts for the surplus timeout. */
+    /** Returns the released and unspent money at which throttling ends, if it lasts for the idle timeout. */
     public static long computeSurplusThreshold(long burst) {
         return burst - burst / 4;
     }
 
-    /** Returns the time in which {@code microsPerSecond} fill the rest of the burst, within limits. */
-    public static long computeSurplusTimeoutMillis(long burst, long microsPerSecond) {
-        return microsPerSecond == 0
-                ? MAX_SURPLUS_TIMEOUT_MILLIS
-                : Math.clamp(
-                        (long) (250.0 * burst / microsPerSecond),
-                        MIN_SURPLUS_TIMEOUT_MILLIS,
-                        MAX_SURPLUS_TIMEOUT_MILLIS);
+    /** Returns whether the ordinary rules would give some cells less than a full slice, and so need grants. */
+    public static boolean isBurstSmall(long burst, int cellCount, Pricing pricing) {
+        return burst / 2 / Math.max(1, cellCount) < SlicePolicy.computeFullSlice(pricing.maxPriceMicros());
+    }
+
+    /** Returns the part of {@code request}, which is about 10 s of a cell's spend, that it spends while half a burst is released. */
+    public static long scaleRequest(long request, long burst, long microsPerSecond) {
+        return microsPerSecond == 0 ? 0 : (long) (request * Math.min(1, burst / 20.0 / microsPerSecond));
     }
 
     /** Returns the money that the wallet collects before it sends a refill that is smaller than its request. */
@@ -46,8 +44,8 @@ public final class PacingPolicy {
         return roundRefill(burst / BATCHES_PER_BURST, pricing);
     }
 
-    /** Returns the most that one cell holds. All cells together then stay below the surplus threshold. */
-    public static long computeCellLimit(long burst, int cellCount, Pricing pricing) {
+    /** Returns what any cell may hold. All cells together then stay below the surplus threshold. */
+    public static long computeCellShare(long burst, int cellCount, Pricing pricing) {
         return roundRefill(burst / 2 / Math.max(1, cellCount), pricing);
     }
 

@@ -7,12 +7,15 @@ import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.model.Amounts;
+import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.Pricing;
 import com.saltmarsh.protocol.model.RefusedPrice;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +35,7 @@ final class ReleaseDistributor {
     /** Every due campaign reaches some cells before any reaches all. */
     private static final int MAX_REFILLS_PER_REVIEW = 8;
 
+    private static final long RETRY_MILLIS = 25;
     /** A timer is repeated after this time, in case a correction of ledger time has moved the release. */
     private static final long MAX_TIMER_MILLIS = 30_000;
 
@@ -42,6 +46,7 @@ final class ReleaseDistributor {
         final CellLease lease;
         final SliceBalances.CellBalances balances;
         final Int2LongLinkedOpenHashMap queuedRefills = new Int2LongLinkedOpenHashMap();
+        double recentOfferCount;
         boolean isRemoved;
 
         Recipient(CellLease lease, SliceBalances.CellBalances balances) {
@@ -64,8 +69,8 @@ final class ReleaseDistributor {
         long queuedMicros;
         /** Since when its money has been accumulating. */
         long surplusSinceMillis = NEVER;
-        /** The index of the next cell to get a refill without a request. */
-        int probeIndex;
+        /** When a cell last requested a refill, or the throttling began. */
+        long activeMillis;
     }
 
     private final CampaignTable campaigns;
@@ -79,12 +84,18 @@ final class ReleaseDistributor {
     private final CampaignTimers timers = new CampaignTimers();
     private final Map<CellSession, Recipient> recipientsBySession = new HashMap<>();
     private final List<Recipient> recipients = new ArrayList<>();
+    /** When each even campaign was last asked for a grant. */
+    private final LongColumn grantMillis = new LongColumn();
+
+    /** {@link #recipients} is in descending order of traffic, and this many have at least half of the first one's. */
+    private int busyCellCount;
+
     private int queuedRefillCount;
     private int stepCount;
 
     /**
      * @param unspentFunction returns a campaign's released and unspent micros
-     * @param stateListener learns of each campaign whose throttling a timer ends
+     * @param stateListener learns of each campaign whose throttling a grant request starts or a timer ends
      */
     ReleaseDistributor(
             Ledger ledger,
@@ -129,9 +140,7 @@ final class ReleaseDistributor {
             if (!hasUnreleasedMoney(campaignIndex) || !canThrottle(campaignIndex) || !isScarce(campaignIndex)) {
                 return false;
             }
-            var throttle = new Throttle();
-            throttle.probeIndex = campaignIndex;
-            throttles.put(campaignIndex, throttle);
+            startThrottling(campaignIndex);
         } else if (!canThrottle(campaignIndex)) {
             endThrottling(campaignIndex);
             return false;
@@ -176,6 +185,32 @@ final class ReleaseDistributor {
         return accounts.isEven(campaignIndex) ? accounts.getBurstMicros(campaignIndex) : 0;
     }
 
+    /** Throttles a campaign whose grant requests are not rare, unless its slices can replace them. */
+    void recordGrantDemand(int campaignIndex) {
+        if (isThrottled(campaignIndex) || !hasSmallBurst(campaignIndex)) {
+            return;
+        }
+        long nowMillis = allocator.getEpochMillis();
+        if (nowMillis - grantMillis.get(campaignIndex) < PacingPolicy.IDLE_TIMEOUT_MILLIS
+                && hasUnreleasedMoney(campaignIndex)
+                && canThrottle(campaignIndex)) {
+            startThrottling(campaignIndex);
+            stateListener.accept(campaignIndex);
+        }
+        grantMillis.set(campaignIndex, nowMillis);
+    }
+
+    private boolean hasSmallBurst(int campaignIndex) {
+        return accounts.isEven(campaignIndex)
+                && PacingPolicy.isBurstSmall(getBurstMicros(campaignIndex), recipients.size(), campaigns.getPricing(campaignIndex));
+    }
+
+    private void startThrottling(int campaignIndex) {
+        var throttle = new Throttle();
+        throttle.activeMillis = allocator.getEpochMillis();
+        throttles.put(campaignIndex, throttle);
+    }
+
     private void endThrottling(int campaignIndex) {
         if (throttles.remove(campaignIndex).queuedMicros > 0) {
             recipients.forEach(cell -> queuedRefillCount -= cell.queuedRefills.remove(campaignIndex) > 0 ? 1 : 0);
@@ -189,6 +224,7 @@ final class ReleaseDistributor {
         Recipient cell = throttle == null ? null : recipientsBySession.get(session);
         if (cell != null && !cell.queuedRefills.containsKey(campaignIndex) && !hasRequest(throttle, cell)) {
             throttle.requests.add(new RefillRequest(cell, micros));
+            throttle.activeMillis = allocator.getEpochMillis();
             if (throttle.requests.size() == 1) {
                 distributeMoney(campaignIndex, throttle, /* canEnd= */ false);
             }
@@ -252,9 +288,14 @@ final class ReleaseDistributor {
                 Recipient cell = recipientsBySession.computeIfAbsent(
                         session, _ -> new Recipient(lease, slices.getBalances(lease)));
                 cell.isRemoved = false;
+                cell.recentOfferCount = session.recentOfferCount;
                 recipients.add(cell);
             }
         }
+        recipients.sort(Comparator.comparingDouble(cell -> -cell.recentOfferCount));
+        busyCellCount = (int) recipients.stream()
+                .filter(cell -> 2 * cell.recentOfferCount >= recipients.getFirst().recentOfferCount)
+                .count();
         recipientsBySession.values().removeIf(cell -> cell.isRemoved);
         for (Recipient cell : previous) {
             while (cell.isRemoved && !cell.queuedRefills.isEmpty()) {
@@ -270,84 +311,94 @@ final class ReleaseDistributor {
         long unspentMicros = unspentFunction.applyAsLong(campaignIndex);
         Pricing pricing = campaigns.getPricing(campaignIndex);
         long burstMicros = getBurstMicros(campaignIndex);
-        long timeoutMillis =
-                PacingPolicy.computeSurplusTimeoutMillis(burstMicros, accounts.getReleaseMicros(campaignIndex, 1000));
         long dueMillis;
+        boolean isFinished =
+                !canThrottle(campaignIndex) || (unspentMicros < pricing.bidPriceMicros() && !hasUnreleasedMoney(campaignIndex));
         if (hasSurplus(campaignIndex, unspentMicros)) {
             throttle.surplusSinceMillis = Math.min(throttle.surplusSinceMillis, nowMillis);
-            dueMillis = throttle.surplusSinceMillis + timeoutMillis;
+            dueMillis = PacingPolicy.IDLE_TIMEOUT_MILLIS
+                    + Math.max(throttle.surplusSinceMillis, hasSmallBurst(campaignIndex) ? throttle.activeMillis : 0);
+            isFinished |= dueMillis <= nowMillis;
         } else {
             throttle.surplusSinceMillis = NEVER;
-            long thresholdMicros =
-                    Math.max(PacingPolicy.computeSurplusThreshold(burstMicros), pricing.bidPriceMicros());
+            long thresholdMicros = Math.max(PacingPolicy.computeSurplusThreshold(burstMicros), pricing.bidPriceMicros());
             dueMillis = findReleaseMillis(campaignIndex, thresholdMicros - unspentMicros);
-            dueMillis = dueMillis == NEVER ? nowMillis + timeoutMillis : dueMillis;
+            dueMillis = dueMillis == NEVER ? nowMillis + PacingPolicy.IDLE_TIMEOUT_MILLIS : dueMillis;
         }
-        boolean isFinished = !canThrottle(campaignIndex)
-                || nowMillis - timeoutMillis >= throttle.surplusSinceMillis
-                || (unspentMicros < pricing.bidPriceMicros() && !hasUnreleasedMoney(campaignIndex));
         if (isFinished && canEnd) {
             endThrottling(campaignIndex);
             stateListener.accept(campaignIndex);
             return;
         }
-        dueMillis = Math.min(
-                dueMillis, isFinished ? nowMillis : queueRefills(campaignIndex, throttle, unspentMicros, burstMicros));
+        dueMillis = Math.min(dueMillis, isFinished ? nowMillis : queueRefills(campaignIndex, throttle, unspentMicros, burstMicros));
         dueMillis = Math.min(dueMillis, pricing.activeUntilMillis());
         timers.setTimer(campaignIndex, Math.clamp(dueMillis, nowMillis + 1, nowMillis + MAX_TIMER_MILLIS));
     }
 
-    /** Serves the requests in order, and then the cells without money. Returns when it can serve another. */
+    /** Serves the requests, and then the cells without money. Returns when it can serve another. */
     private long queueRefills(int campaignIndex, Throttle throttle, long unspentMicros, long burstMicros) {
         Pricing pricing = campaigns.getPricing(campaignIndex);
         long freeMicros = allocator.getGrantableMicros(campaignIndex) - throttle.queuedMicros;
         long batchMicros = PacingPolicy.computeBatchSize(burstMicros, pricing);
-        if (freeMicros < batchMicros
-                && freeMicros >= pricing.bidPriceMicros()
-                && findReleaseMillis(campaignIndex, batchMicros - freeMicros)
-                        > allocator.getEpochMillis() + PacingPolicy.RELEASE_HORIZON_MILLIS) {
-            batchMicros = freeMicros; // The rest of the batch is not coming.
+        if (freeMicros < batchMicros && freeMicros >= pricing.bidPriceMicros() && !hasUnreleasedMoney(campaignIndex)) {
+            batchMicros = freeMicros;
         }
-        long limitMicros =
-                PacingPolicy.computeCellLimit(Math.max(burstMicros, unspentMicros), recipients.size(), pricing);
-        int remainingCount = MAX_REFILLS_PER_REVIEW;
-        for (; !throttle.requests.isEmpty() && remainingCount > 0; throttle.requests.remove()) {
-            RefillRequest request = throttle.requests.element();
+        long shareMicros = PacingPolicy.computeCellShare(Math.max(burstMicros, unspentMicros), recipients.size(), pricing);
+        for (int count = 0; !throttle.requests.isEmpty(); count++) {
+            if (count == MAX_REFILLS_PER_REVIEW) {
+                return allocator.getEpochMillis();
+            }
+            // A campaign that falls behind needs the cells that spend soonest.
+            RefillRequest request = unspentMicros < burstMicros / 2
+                    ? throttle.requests.element()
+                    : Collections.max(throttle.requests, Comparator.comparingLong(RefillRequest::micros));
+            long limitMicros = Math.max(
+                    shareMicros,
+                    PacingPolicy.scaleRequest(request.micros(), burstMicros, accounts.getReleaseMicros(campaignIndex, 1000)));
             long neededMicros = request.cell().isRemoved
                     ? 0
                     : Math.min(request.micros(), limitMicros - request.cell().getExpectedMicros(campaignIndex));
             if (neededMicros > 0) {
                 neededMicros = PacingPolicy.roundRefill(neededMicros, pricing);
                 if (freeMicros < Math.min(neededMicros, batchMicros)) {
-                    return findReleaseMillis(campaignIndex, Math.min(neededMicros, batchMicros) - freeMicros);
+                    return findBatchMillis(campaignIndex, Math.min(neededMicros, batchMicros) - freeMicros);
                 }
                 freeMicros -= queueRefill(request.cell(), campaignIndex, throttle, Math.min(neededMicros, freeMicros));
-                remainingCount--;
             }
+            throttle.requests.remove(request);
         }
-        if (freeMicros < batchMicros) {
-            return findReleaseMillis(campaignIndex, batchMicros - freeMicros);
-        }
-        // The demand of a cell without money is unknown, because its bidders skip the campaign.
+        return queueProbes(campaignIndex, throttle, freeMicros, batchMicros);
+    }
+
+    /** A burst that is full can make room with the charge of any report. */
+    private long findBatchMillis(int campaignIndex, long micros) {
+        long dueMillis = findReleaseMillis(campaignIndex, micros);
+        return dueMillis == NEVER ? allocator.getEpochMillis() + RETRY_MILLIS : dueMillis;
+    }
+
+    /** Gives money to the cells that have none. Their demand is unknown, because their bidders skip the campaign. */
+    private long queueProbes(int campaignIndex, Throttle throttle, long freeMicros, long batchMicros) {
+        Pricing pricing = campaigns.getPricing(campaignIndex);
         long probeMicros = Math.min(freeMicros, PacingPolicy.computeProbeSize(freeMicros, recipients.size(), pricing));
+        long remainingMicros = freeMicros;
+        int refillCount = 0;
         boolean hasUnreadyCell = recipients.isEmpty();
-        for (int count = 0; count < recipients.size(); count++) {
-            if (remainingCount == 0) {
+        for (int index = 0; index < recipients.size(); index++) {
+            if (freeMicros < batchMicros || remainingMicros < probeMicros) {
+                return findReleaseMillis(campaignIndex, batchMicros - remainingMicros);
+            }
+            if (refillCount == MAX_REFILLS_PER_REVIEW) {
                 return allocator.getEpochMillis();
             }
-            if (freeMicros < probeMicros) {
-                return findReleaseMillis(campaignIndex, batchMicros - freeMicros);
-            }
-            throttle.probeIndex = (throttle.probeIndex + 1) % recipients.size();
-            Recipient cell = recipients.get(throttle.probeIndex);
+            Recipient cell = recipients.get(index < busyCellCount ? (campaignIndex + index) % busyCellCount : index);
             if (cell.lease.getAdoptedCount() <= campaignIndex) {
                 hasUnreadyCell = true;
             } else if (cell.getExpectedMicros(campaignIndex) < pricing.bidPriceMicros()) {
-                freeMicros -= queueRefill(cell, campaignIndex, throttle, probeMicros);
-                remainingCount--;
+                remainingMicros -= queueRefill(cell, campaignIndex, throttle, probeMicros);
+                refillCount++;
             }
         }
-        return hasUnreadyCell ? allocator.getEpochMillis() + PacingPolicy.MAX_SURPLUS_TIMEOUT_MILLIS / 4 : NEVER;
+        return hasUnreadyCell ? allocator.getEpochMillis() + PacingPolicy.IDLE_TIMEOUT_MILLIS / 4 : NEVER;
     }
 
     private long queueRefill(Recipient cell, int campaignIndex, Throttle throttle, long micros) {
