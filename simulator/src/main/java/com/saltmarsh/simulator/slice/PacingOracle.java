@@ -66,7 +66,8 @@ final class PacingOracle {
         }
 
         double computeToleranceMicros(double budgetShare) {
-            return Math.max(budgetShare * campaign.budgetMicros(), TOLERATED_PRICES * campaign.maxBidPriceMicros());
+            return Math.max(
+                    budgetShare * campaign.budgetMicros(), (double) TOLERATED_PRICES * campaign.maxBidPriceMicros());
         }
     }
 

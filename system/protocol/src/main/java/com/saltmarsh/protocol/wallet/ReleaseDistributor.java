@@ -12,6 +12,7 @@ import com.saltmarsh.protocol.model.Pricing;
 import com.saltmarsh.protocol.model.RefusedPrice;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,8 +33,10 @@ import java.util.function.IntToLongFunction;
 final class ReleaseDistributor {
     /** This bounds the leader's work when all campaigns are due at once, as at midnight. */
     private static final int MAX_STEPS_PER_TICK = 2048;
-    /** Every due campaign reaches some cells before any reaches all. */
+
     private static final int MAX_REFILLS_PER_REVIEW = 8;
+    /** Further probes wait until no timer is due, so that a start of all campaigns delays no requested refill. */
+    private static final int MAX_PROBES_PER_REVIEW = 2;
 
     private static final long RETRY_MILLIS = 25;
     /** A timer is repeated after this time, in case a correction of ledger time has moved the release. */
@@ -82,6 +85,9 @@ final class ReleaseDistributor {
     private final IntConsumer stateListener;
     private final Int2ObjectOpenHashMap<Throttle> throttles = new Int2ObjectOpenHashMap<>();
     private final CampaignTimers timers = new CampaignTimers();
+    /** The campaigns that have money for more probes. */
+    private final IntLinkedOpenHashSet probeBacklog = new IntLinkedOpenHashSet();
+
     private final Map<CellSession, Recipient> recipientsBySession = new HashMap<>();
     private final List<Recipient> recipients = new ArrayList<>();
     /** When each even campaign was last asked for a grant. */
@@ -202,7 +208,8 @@ final class ReleaseDistributor {
 
     private boolean hasSmallBurst(int campaignIndex) {
         return accounts.isEven(campaignIndex)
-                && PacingPolicy.isBurstSmall(getBurstMicros(campaignIndex), recipients.size(), campaigns.getPricing(campaignIndex));
+                && PacingPolicy.isBurstSmall(
+                        getBurstMicros(campaignIndex), recipients.size(), campaigns.getPricing(campaignIndex));
     }
 
     private void startThrottling(int campaignIndex) {
@@ -276,6 +283,16 @@ final class ReleaseDistributor {
             int campaignIndex = timers.removeFirstTimer();
             distributeMoney(campaignIndex, throttles.get(campaignIndex), /* canEnd= */ true);
         }
+        for (;
+                stepCount < MAX_STEPS_PER_TICK && queuedRefillCount < maxQueuedCount / 2 && !probeBacklog.isEmpty();
+                stepCount++) {
+            int campaignIndex = probeBacklog.removeFirstInt();
+            Throttle throttle = throttles.get(campaignIndex);
+            if (throttle != null && throttle.requests.isEmpty()) {
+                long freeMicros = allocator.getGrantableMicros(campaignIndex) - throttle.queuedMicros;
+                queueProbes(campaignIndex, throttle, freeMicros, MAX_REFILLS_PER_REVIEW);
+            }
+        }
     }
 
     private void updateRecipients() {
@@ -312,8 +329,8 @@ final class ReleaseDistributor {
         Pricing pricing = campaigns.getPricing(campaignIndex);
         long burstMicros = getBurstMicros(campaignIndex);
         long dueMillis;
-        boolean isFinished =
-                !canThrottle(campaignIndex) || (unspentMicros < pricing.bidPriceMicros() && !hasUnreleasedMoney(campaignIndex));
+        boolean isFinished = !canThrottle(campaignIndex)
+                || (unspentMicros < pricing.bidPriceMicros() && !hasUnreleasedMoney(campaignIndex));
         if (hasSurplus(campaignIndex, unspentMicros)) {
             throttle.surplusSinceMillis = Math.min(throttle.surplusSinceMillis, nowMillis);
             dueMillis = PacingPolicy.IDLE_TIMEOUT_MILLIS
@@ -321,7 +338,8 @@ final class ReleaseDistributor {
             isFinished |= dueMillis <= nowMillis;
         } else {
             throttle.surplusSinceMillis = NEVER;
-            long thresholdMicros = Math.max(PacingPolicy.computeSurplusThreshold(burstMicros), pricing.bidPriceMicros());
+            long thresholdMicros =
+                    Math.max(PacingPolicy.computeSurplusThreshold(burstMicros), pricing.bidPriceMicros());
             dueMillis = findReleaseMillis(campaignIndex, thresholdMicros - unspentMicros);
             dueMillis = dueMillis == NEVER ? nowMillis + PacingPolicy.IDLE_TIMEOUT_MILLIS : dueMillis;
         }
@@ -330,7 +348,8 @@ final class ReleaseDistributor {
             stateListener.accept(campaignIndex);
             return;
         }
-        dueMillis = Math.min(dueMillis, isFinished ? nowMillis : queueRefills(campaignIndex, throttle, unspentMicros, burstMicros));
+        dueMillis = Math.min(
+                dueMillis, isFinished ? nowMillis : queueRefills(campaignIndex, throttle, unspentMicros, burstMicros));
         dueMillis = Math.min(dueMillis, pricing.activeUntilMillis());
         timers.setTimer(campaignIndex, Math.clamp(dueMillis, nowMillis + 1, nowMillis + MAX_TIMER_MILLIS));
     }
@@ -343,7 +362,8 @@ final class ReleaseDistributor {
         if (freeMicros < batchMicros && freeMicros >= pricing.bidPriceMicros() && !hasUnreleasedMoney(campaignIndex)) {
             batchMicros = freeMicros;
         }
-        long shareMicros = PacingPolicy.computeCellShare(Math.max(burstMicros, unspentMicros), recipients.size(), pricing);
+        long shareMicros =
+                PacingPolicy.computeCellShare(Math.max(burstMicros, unspentMicros), recipients.size(), pricing);
         for (int count = 0; !throttle.requests.isEmpty(); count++) {
             if (count == MAX_REFILLS_PER_REVIEW) {
                 return allocator.getEpochMillis();
@@ -354,7 +374,8 @@ final class ReleaseDistributor {
                     : Collections.max(throttle.requests, Comparator.comparingLong(RefillRequest::micros));
             long limitMicros = Math.max(
                     shareMicros,
-                    PacingPolicy.scaleRequest(request.micros(), burstMicros, accounts.getReleaseMicros(campaignIndex, 1000)));
+                    PacingPolicy.scaleRequest(
+                            request.micros(), burstMicros, accounts.getReleaseMicros(campaignIndex, 1000)));
             long neededMicros = request.cell().isRemoved
                     ? 0
                     : Math.min(request.micros(), limitMicros - request.cell().getExpectedMicros(campaignIndex));
@@ -367,7 +388,18 @@ final class ReleaseDistributor {
             }
             throttle.requests.remove(request);
         }
-        return queueProbes(campaignIndex, throttle, freeMicros, batchMicros);
+        if (freeMicros >= batchMicros) {
+            long probedMicros = queueProbes(campaignIndex, throttle, freeMicros, MAX_PROBES_PER_REVIEW);
+            if (probedMicros == 0) {
+                // Every cell has money, or has yet to learn of the campaign.
+                return recipients.stream().anyMatch(cell -> cell.lease.getAdoptedCount() <= campaignIndex)
+                                || recipients.isEmpty()
+                        ? allocator.getEpochMillis() + PacingPolicy.IDLE_TIMEOUT_MILLIS / 4
+                        : NEVER;
+            }
+            freeMicros -= probedMicros;
+        }
+        return findReleaseMillis(campaignIndex, freeMicros < batchMicros ? batchMicros - freeMicros : batchMicros);
     }
 
     /** A burst that is full can make room with the charge of any report. */
@@ -376,29 +408,29 @@ final class ReleaseDistributor {
         return dueMillis == NEVER ? allocator.getEpochMillis() + RETRY_MILLIS : dueMillis;
     }
 
-    /** Gives money to the cells that have none. Their demand is unknown, because their bidders skip the campaign. */
-    private long queueProbes(int campaignIndex, Throttle throttle, long freeMicros, long batchMicros) {
+    /**
+     * Gives money to the cells that have none, the busiest first, and returns its sum. Their demand is unknown, because their
+     * bidders skip the campaign.
+     */
+    private long queueProbes(int campaignIndex, Throttle throttle, long freeMicros, int maxCount) {
         Pricing pricing = campaigns.getPricing(campaignIndex);
-        long probeMicros = Math.min(freeMicros, PacingPolicy.computeProbeSize(freeMicros, recipients.size(), pricing));
-        long remainingMicros = freeMicros;
-        int refillCount = 0;
-        boolean hasUnreadyCell = recipients.isEmpty();
-        for (int index = 0; index < recipients.size(); index++) {
-            if (freeMicros < batchMicros || remainingMicros < probeMicros) {
-                return findReleaseMillis(campaignIndex, batchMicros - remainingMicros);
-            }
-            if (refillCount == MAX_REFILLS_PER_REVIEW) {
-                return allocator.getEpochMillis();
-            }
+        long probeMicros = Math.clamp(
+                freeMicros,
+                pricing.bidPriceMicros(),
+                PacingPolicy.computeProbeSize(freeMicros, recipients.size(), pricing));
+        long totalMicros = 0;
+        for (int index = 0; index < recipients.size() && totalMicros + probeMicros <= freeMicros; index++) {
             Recipient cell = recipients.get(index < busyCellCount ? (campaignIndex + index) % busyCellCount : index);
-            if (cell.lease.getAdoptedCount() <= campaignIndex) {
-                hasUnreadyCell = true;
-            } else if (cell.getExpectedMicros(campaignIndex) < pricing.bidPriceMicros()) {
-                remainingMicros -= queueRefill(cell, campaignIndex, throttle, probeMicros);
-                refillCount++;
+            if (cell.lease.getAdoptedCount() > campaignIndex
+                    && cell.getExpectedMicros(campaignIndex) < pricing.bidPriceMicros()) {
+                if (totalMicros == maxCount * probeMicros) {
+                    probeBacklog.add(campaignIndex);
+                    break;
+                }
+                totalMicros += queueRefill(cell, campaignIndex, throttle, probeMicros);
             }
         }
-        return hasUnreadyCell ? allocator.getEpochMillis() + PacingPolicy.IDLE_TIMEOUT_MILLIS / 4 : NEVER;
+        return totalMicros;
     }
 
     private long queueRefill(Recipient cell, int campaignIndex, Throttle throttle, long micros) {
