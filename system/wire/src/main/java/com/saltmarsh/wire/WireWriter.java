@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class WireWriter {
     static final VarHandle LONG_VIEW = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MAX_VARINT_BYTES = 10;
+
+    /** Its length takes one byte. A longer string is encoded faster by the JDK, despite the temporary array. */
+    private static final int MAX_SHORT_STRING_LENGTH = 48;
+
     static final int STREAM_BUFFER_BYTES = 128 << 10;
 
     /** Consumes the first {@code length} bytes of a buffer. */
@@ -66,12 +70,15 @@ public final class WireWriter {
     /** Writes an unsigned LEB128 integer. A negative value takes ten bytes. */
     public void writeLong(long value) {
         ensureCapacity(MAX_VARINT_BYTES);
+        byte[] bytes = buffer;
+        int position = size;
         long remaining = value;
         while ((remaining & ~0x7FL) != 0) {
-            buffer[size++] = (byte) (remaining | 0x80);
+            bytes[position++] = (byte) (remaining | 0x80);
             remaining >>>= 7;
         }
-        buffer[size++] = (byte) remaining;
+        bytes[position] = (byte) remaining;
+        size = position + 1;
     }
 
     public void writeInt(int value) {
@@ -108,7 +115,29 @@ public final class WireWriter {
     }
 
     public void writeString(String value) {
-        writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        if (value.length() > MAX_SHORT_STRING_LENGTH || !tryWriteAscii(value)) {
+            writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    /** Allocates nothing. It returns false, and has written nothing, if {@code value} has another character. */
+    private boolean tryWriteAscii(String value) {
+        int length = value.length();
+        ensureCapacity(1 + length);
+        byte[] bytes = buffer;
+        int start = size + 1;
+        int allBits = 0;
+        for (int index = 0; index < length; index++) {
+            char character = value.charAt(index);
+            allBits |= character;
+            bytes[start + index] = (byte) character;
+        }
+        if (allBits >= 0x80) {
+            return false;
+        }
+        bytes[size] = (byte) length;
+        size = start + length;
+        return true;
     }
 
     public <T> void writeList(Collection<T> elements, BiConsumer<T, WireWriter> elementWriter) {

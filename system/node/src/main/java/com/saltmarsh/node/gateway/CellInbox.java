@@ -1,7 +1,6 @@
 package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.node.Halt;
-import com.saltmarsh.protocol.cell.Delivery;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +42,8 @@ final class CellInbox {
     /** When the scheduled collection is due. Written before {@link #isScheduled} is set. */
     private volatile long dueNanos;
 
+    private int previousRequestCount;
+
     /** {@code workerWaitNanos} supplies the mean of {@link WorkerAdmission#getAffordableDelayNanos}. */
     CellInbox(CellNode cell, LongSupplier workerWaitNanos) {
         this.cell = cell;
@@ -83,13 +84,10 @@ final class CellInbox {
         cell.pollIfRequested();
         answerBatchers.forEach(Batcher::sendBatch);
         long startNanos = System.nanoTime();
-        int batchCount = batches.size();
-        int requestCount = 0;
-        for (int index = 0; index < batchCount; index++) {
-            requestCount += submitBatch(batches.remove());
-        }
+        List<WorkerRequest> requests = takeRequests();
+        cell.submitRequests(requests);
         long intervalNanos = computeIntervalNanos();
-        if (requestCount > 0 && intervalNanos >= MIN_INTERVAL_NANOS) {
+        if (!requests.isEmpty() && intervalNanos >= MIN_INTERVAL_NANOS) {
             dueNanos = startNanos + intervalNanos;
             var _ = loop.schedule(collectTask, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         } else {
@@ -105,17 +103,20 @@ final class CellInbox {
         return Math.min(Math.max(WAIT_MULTIPLE * workerWaitNanos.getAsLong(), minIntervalNanos), maxIntervalNanos);
     }
 
-    /** Returns the number of new requests. */
-    private int submitBatch(List<WorkerRequest> requests) {
-        int requestCount = 0;
-        for (WorkerRequest request : requests) {
-            if (request.deliveryResult != null && request.answer instanceof Delivery delivery) {
-                cell.finishDelivery(delivery, request.deliveryResult);
-            } else {
-                cell.submitRequest(request.body, request.arrivalNanos, request);
-                requestCount++;
+    /** Finishes the deliveries in the waiting batches, and returns their new requests. */
+    private List<WorkerRequest> takeRequests() {
+        List<WorkerRequest> requests = new ArrayList<>(previousRequestCount * 5 / 4);
+        List<WorkerRequest> deliveredRequests = new ArrayList<>(previousRequestCount * 5 / 4);
+        for (int count = batches.size(); count > 0; count--) {
+            List<WorkerRequest> batch = batches.remove();
+            // Each request is in its worker's cache, and this loop is so short that the misses overlap.
+            for (int index = 0; index < batch.size(); index++) {
+                WorkerRequest request = batch.get(index);
+                (request.deliveryResult == null ? requests : deliveredRequests).add(request);
             }
         }
-        return requestCount;
+        cell.finishDeliveries(deliveredRequests);
+        previousRequestCount = requests.size();
+        return requests;
     }
 }

@@ -12,7 +12,6 @@ import com.saltmarsh.protocol.bidder.RequestMatcher;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;
-import com.saltmarsh.protocol.cell.Delivery;
 import com.saltmarsh.protocol.cell.EmbeddedState;
 import com.saltmarsh.protocol.cell.RankingPermit;
 import com.saltmarsh.protocol.cell.ReceiptLog;
@@ -24,7 +23,9 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
@@ -114,9 +115,19 @@ public final class CellNode implements AutoCloseable {
     }
 
     /** Only the event loop may call this. */
-    void finishDelivery(Delivery delivery, Delivery.Result result) {
-        driver.requestPoll();
-        delivery.finish(result);
+    void finishDeliveries(List<WorkerRequest> requests) {
+        for (WorkerRequest request : requests) {
+            driver.requestPoll();
+            request.getDelivery().finish(Objects.requireNonNull(request.deliveryResult));
+        }
+    }
+
+    /** Starts the auctions of one batch. Only the event loop may call this. */
+    void submitRequests(List<WorkerRequest> requests) {
+        cell.prefetchRequests(requests);
+        for (WorkerRequest request : requests) {
+            submitRequest(request.body, request.arrivalNanos, request);
+        }
     }
 
     /** Starts an auction. Only the event loop may call this. */

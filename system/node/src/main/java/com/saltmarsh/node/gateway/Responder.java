@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -198,7 +197,7 @@ final class Responder {
         requests.sort(READ_ORDER);
         for (WorkerRequest request : requests) {
             if (blockedRequests.remove(request)) {
-                deliverBids(request, getDelivery(request));
+                deliverBids(request, request.getDelivery());
             }
             if (!request.isAnswered()) {
                 recordMiss(request, RequestStage.RESPONSE);
@@ -217,7 +216,7 @@ final class Responder {
                 if (request.isAnswered()) {
                     discardAnswer(request);
                 } else {
-                    deliverBids(request, getDelivery(request));
+                    deliverBids(request, request.getDelivery());
                 }
             }
         }
@@ -231,9 +230,5 @@ final class Responder {
     private void pollBlockedRequests() {
         isPollScheduled = false;
         finishBatch();
-    }
-
-    private static Delivery getDelivery(WorkerRequest request) {
-        return (Delivery) Objects.requireNonNull(request.answer);
     }
 }

@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Ranking;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,11 @@ final class WorkerRequest implements Caller {
         this.tmaxMillis = tmaxMillis;
         this.ranking = ranking;
         this.answerBatcher = answerBatcher;
+    }
+
+    /** The cell's latest answer must be a delivery. */
+    Delivery getDelivery() {
+        return (Delivery) Objects.requireNonNull(answer);
     }
 
     boolean isAnswered() {

@@ -113,6 +113,9 @@ final class ActiveStream {
             return;
         }
         grants.startBatch(batch.grantTimeoutNanos());
+        if (isEmbedded) {
+            wallet.prefetchSlices(batch.requests());
+        }
         List<AuctionReply> replies = new ArrayList<>(batch.requests().size());
         for (AuctionRequest request : batch.requests()) {
             replies.add(

@@ -28,7 +28,7 @@ final class LocalWallet {
     private final RetainedOffers retainedOffers;
     private final EarlyGrantRequester grants;
     /** A balance is negative while a recall has overtaken offers that the gateway has not seen yet. */
-    private final LongColumn slices = new LongColumn();
+    private final LongColumn slices = LongColumn.createWithLargePages();
 
     /** See {@link RefusedPrice}. */
     private final Int2LongOpenHashMap refusedPrices = new Int2LongOpenHashMap();
@@ -74,13 +74,26 @@ final class LocalWallet {
         return RefusedPrice.canPay(refusedPrices.get(candidate.campaignIndex()), candidate.priceMicros());
     }
 
-    AuctionReply runAuction(AuctionRequest auction, AuctionDeadline deadline, int candidateLimit, long epochMillis) {
-        deadline.startRequest(auction.timeoutNanos());
-        if (deadline.isExpired()) {
-            return new NoOffer(NoBidReason.TIMEOUT);
+    /** Loads the slices of ranked requests' winners into the CPU's cache, in a loop whose cache misses overlap. */
+    void prefetchSlices(List<AuctionRequest> auctions) {
+        int[] campaignIndexes = new int[auctions.size()];
+        for (int index = 0; index < campaignIndexes.length; index++) {
+            Ranking ranking = auctions.get(index).ranking();
+            if (ranking != null && !ranking.impressions().isEmpty()) {
+                campaignIndexes[index] =
+                        ranking.impressions().getFirst().candidates().getFirst().campaignIndex();
+            }
         }
+        slices.gatherValues(campaignIndexes, campaignIndexes.length, 1, 0, new long[campaignIndexes.length]);
+    }
+
+    AuctionReply runAuction(AuctionRequest auction, AuctionDeadline deadline, int candidateLimit, long epochMillis) {
         Ranking ranking = auction.ranking();
-        if (ranking == null || lacksRunnersUp(ranking)) {
+        if (ranking == null || auction.timeoutNanos() == 0 || lacksRunnersUp(ranking)) {
+            deadline.startRequest(auction.timeoutNanos());
+            if (deadline.isExpired()) {
+                return new NoOffer(NoBidReason.TIMEOUT);
+            }
             ranking = ranker.rankRequest(
                     auction.body(),
                     auction.storedBids(),

@@ -28,6 +28,7 @@ final class ActiveLease {
     final StreamTable streamTable;
     final WitnessTable witnessTable;
 
+    private final RequestPrefetcher prefetcher = new RequestPrefetcher();
     private final OfferFunder funder;
     private final CellConfig config;
     private final Clock clock;
@@ -162,6 +163,14 @@ final class ActiveLease {
                 : new RankingPermit(expiryNanos, candidateLimit, log.getLedgerClock(), stream.slices.balances);
     }
 
+    /** See {@link RequestPrefetcher}. */
+    void prefetchRequests(List<? extends Caller> callers) {
+        BidderStream stream = streamTable.findEmbeddedStream();
+        if (stream != null) {
+            prefetcher.prefetchRequests(callers, wallet, stream.slices.balances);
+        }
+    }
+
     private void onWitnessed(PendingRequest request) {
         pipeline.onWitnessed(request);
     }
@@ -183,10 +192,10 @@ final class ActiveLease {
         long nowNanos = clock.getNanos();
         boolean ticked = ticker.tryTick();
         supersededEntries.setTime(log.getTimeMillis());
-        long delayNanos = pipeline.runTimers(nowNanos);
+        long delayNanos = pipeline.runTimers();
         if (embeddedBidder != null && embeddedBidder.deliverMessages()) {
             // Its offers join this poll's sync, and may need grants.
-            delayNanos = pipeline.runTimers(clock.getNanos());
+            delayNanos = pipeline.runTimers();
         }
         delayNanos = Math.min(
                 delayNanos,

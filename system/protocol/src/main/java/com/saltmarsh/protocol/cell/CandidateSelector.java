@@ -36,8 +36,11 @@ final class CandidateSelector {
         return entry == null ? 0 : entry.definition().maxPriceMicros();
     }
 
+    @SuppressWarnings("ReferenceEquality") // The current entry is not stopped, and reading it would miss the cache.
     boolean isStopped(PendingOffer.Funding funding) {
-        return supersededEntries.isStopped(funding.account(), funding.campaign().revision());
+        return funding.campaign() != funding.account().entry
+                && supersededEntries.isStopped(
+                        funding.account(), funding.campaign().revision());
     }
 
     /** Returns the entry that {@code candidate} matched. {@code account} must come from {@link #findCurrentAccount}. */

@@ -36,6 +36,7 @@ import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NoBidReason;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,13 @@ public final class Cell implements ProtocolNode {
         this.replicaLatencies = new ReplicaLatencies(clock, link, config.deadline());
         this.embeddedBidder =
                 embeddedMatcher == null ? null : new EmbeddedBidder(this, config, clock, embeddedMatcher, listener);
+    }
+
+    /** Speeds up the calls of {@link #onRequest} that follow for these callers, and has no other effect. */
+    public void prefetchRequests(List<? extends Caller> callers) {
+        if (lease != null) {
+            lease.prefetchRequests(callers);
+        }
     }
 
     /** Starts an auction. The cell keeps {@code body}, and answers {@code caller} before the deadline. */

@@ -30,9 +30,6 @@ public final class Delivery {
     /** The catalog version against which the bids were checked. */
     final long catalogVersion;
 
-    Result result = Result.EXPIRED;
-    boolean isFinished;
-
     private final DeliveryTracker tracker;
 
     Delivery(
@@ -54,12 +51,7 @@ public final class Delivery {
     }
 
     /** Call it once, on the cell's thread. The cell's next poll records the outcomes, unless the lease has been closed. */
-    public void finish(Result newResult) {
-        if (isFinished) {
-            throw new IllegalStateException("the delivery of requestId=%s was finished twice".formatted(requestId));
-        }
-        isFinished = true;
-        result = newResult;
-        tracker.onFinished(this);
+    public void finish(Result result) {
+        tracker.onFinished(this, result);
     }
 }

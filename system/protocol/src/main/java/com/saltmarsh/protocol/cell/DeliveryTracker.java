@@ -21,6 +21,10 @@ final class DeliveryTracker {
     private final ArrayDeque<Delivery> startedDeliveries = new ArrayDeque<>();
 
     private final ArrayDeque<Delivery> finishedDeliveries = new ArrayDeque<>();
+
+    /** The result of each of {@link #finishedDeliveries}. */
+    private final ArrayDeque<Delivery.Result> results = new ArrayDeque<>();
+
     private int openCount;
     private long catalogVersion;
     private boolean isAborted;
@@ -45,8 +49,8 @@ final class DeliveryTracker {
     }
 
     /** {@code request} must count as answered, and its {@code offers} must have passed every check just now. */
-    void startDelivery(PendingRequest request, Caller caller, List<PendingOffer> offers, List<Caller.Bid> bids) {
-        long nowNanos = clock.getNanos();
+    void startDelivery(
+            PendingRequest request, Caller caller, List<PendingOffer> offers, List<Caller.Bid> bids, long nowNanos) {
         long remainingNanos =
                 Math.min(request.getBidDeadlineNanos() - nowNanos, reporter.getLeaseExpiryNanos() - nowNanos);
         var delivery = new Delivery(
@@ -65,29 +69,40 @@ final class DeliveryTracker {
             }
         }
         openCount++;
+        request.openDelivery = delivery;
         startedDeliveries.add(delivery);
         caller.deliverBids(delivery);
     }
 
-    void onFinished(Delivery delivery) {
-        if (isAborted && delivery.result == Delivery.Result.EXPIRED) {
-            // A closed lease is never polled again, so the answer cannot wait for recordOutcomes.
-            delivery.result = Delivery.Result.DISCARDED;
+    void onFinished(Delivery delivery, Delivery.Result result) {
+        if (!isOpen(delivery)) {
+            throw new IllegalStateException(
+                    "the delivery of requestId=%s was finished twice".formatted(delivery.requestId));
+        }
+        delivery.request.openDelivery = null;
+        // A closed lease is never polled again, so the answer cannot wait for recordOutcomes.
+        boolean isAbandoned = isAborted && result == Delivery.Result.EXPIRED;
+        if (isAbandoned) {
             delivery.caller.sendNoBid(NoBidReason.UNAVAILABLE);
         }
         finishedDeliveries.add(delivery);
+        results.add(isAbandoned ? Delivery.Result.DISCARDED : result);
+    }
+
+    private static boolean isOpen(Delivery delivery) {
+        return delivery.equals(delivery.request.openDelivery);
     }
 
     void recordOutcomes() {
         for (Delivery delivery; (delivery = finishedDeliveries.poll()) != null; ) {
             openCount--;
-            switch (delivery.result) {
+            switch (results.remove()) {
                 case WRITTEN -> recordSentOffers(delivery.offers);
                 case DISCARDED -> voidOffers(delivery.offers);
                 case EXPIRED -> renewDelivery(delivery);
             }
         }
-        while (!startedDeliveries.isEmpty() && startedDeliveries.getFirst().isFinished) {
+        while (!startedDeliveries.isEmpty() && !isOpen(startedDeliveries.getFirst())) {
             startedDeliveries.remove();
         }
     }
@@ -109,7 +124,7 @@ final class DeliveryTracker {
             voidOffers(expired.offers);
             expired.caller.sendNoBid(NoBidReason.UNAVAILABLE);
         } else {
-            startDelivery(expired.request, expired.caller, expired.offers, expired.bids);
+            startDelivery(expired.request, expired.caller, expired.offers, expired.bids, nowNanos);
         }
     }
 

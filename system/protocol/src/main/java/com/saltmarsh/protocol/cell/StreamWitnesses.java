@@ -2,10 +2,9 @@ package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyAck;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -68,8 +67,9 @@ final class StreamWitnesses implements OfferCopies {
     /** Scratch space of {@link #estimateDelayNanos}. */
     private final long[] delaysNanos;
 
-    private final PriorityQueue<WaitingRequest> waitingRequests =
-            new PriorityQueue<>(Comparator.comparingLong(WaitingRequest::sequence));
+    /** In the order of their sequences. */
+    private final ArrayDeque<WaitingRequest> waitingRequests = new ArrayDeque<>();
+
     private long receivedSequence;
 
     /** Offers below it may be sent. */
@@ -290,7 +290,18 @@ final class StreamWitnesses implements OfferCopies {
 
     @Override
     public void addWaitingRequest(long sequence, PendingRequest request, long nowNanos) {
-        waitingRequests.add(new WaitingRequest(sequence, request, nowNanos));
+        var waiting = new WaitingRequest(sequence, request, nowNanos);
+        if (waitingRequests.isEmpty() || waitingRequests.getLast().sequence() < sequence) {
+            waitingRequests.add(waiting);
+            return;
+        }
+        // The request has waited for a grant.
+        var laterRequests = new ArrayDeque<WaitingRequest>();
+        while (!waitingRequests.isEmpty() && waitingRequests.getLast().sequence() > sequence) {
+            laterRequests.addFirst(waitingRequests.removeLast());
+        }
+        waitingRequests.add(waiting);
+        waitingRequests.addAll(laterRequests);
     }
 
     /**

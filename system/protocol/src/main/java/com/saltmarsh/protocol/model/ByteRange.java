@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 
 /** A part of an array, compared by content. One that was read shares the array of its {@link WireReader}. */
 @SuppressWarnings("ArrayRecordComponent") // equals and hashCode compare the content.
@@ -16,15 +15,6 @@ public record ByteRange(byte[] array, int offset, int length) implements Writabl
 
     public static ByteRange wrap(byte[] array) {
         return new ByteRange(array, 0, array.length);
-    }
-
-    /** Encodes {@code getValue} of each index from {@code fromIndex} up to {@code toIndex}, for {@link #decodeValues}. */
-    public static ByteRange encodeValues(int fromIndex, int toIndex, IntFunction<Writable> getValue) {
-        var output = new WireWriter();
-        for (int index = fromIndex; index < toIndex; index++) {
-            getValue.apply(index).write(output);
-        }
-        return new ByteRange(output.array(), 0, output.size());
     }
 
     /** Decodes consecutive values up to the end of this range. */

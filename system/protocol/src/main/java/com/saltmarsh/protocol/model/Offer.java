@@ -33,7 +33,11 @@ public record Offer(long sequence, String impressionId, boolean funded, int requ
         output.writeString(impressionId);
         output.writeBoolean(funded);
         output.writeInt(requestedCount);
-        output.writeList(candidates, Candidate::write);
+        // The calls in writeList serve every type of list, so the compiler cannot inline them.
+        output.writeInt(candidates.size());
+        for (int index = 0; index < candidates.size(); index++) {
+            candidates.get(index).write(output);
+        }
     }
 
     public static Offer read(WireReader input) {

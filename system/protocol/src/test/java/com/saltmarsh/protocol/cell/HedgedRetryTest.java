@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.message.AuctionReply.Offers;
 import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
 import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.Offer;
 import com.saltmarsh.protocol.model.WitnessPolicy;
 import java.util.List;
@@ -34,6 +35,7 @@ class HedgedRetryTest extends PipelineFixture {
         receiveOffers(hedgeStream, createOffer(0, "1", WINNER), createOffer(1, "2", RUNNER_UP));
         CellAccount paused = wallet.getAccount(WINNER);
         paused.minFundableRevision = ++paused.revision;
+        paused.entry = new CatalogEntry(paused.campaignIndex, paused.revision, paused.entry.definition());
         finishSync();
 
         receiveOffers(stream, createOffer(0, "1", RUNNER_UP), createOffer(1, "2", RUNNER_UP));

@@ -11,6 +11,7 @@ import com.saltmarsh.protocol.message.AuctionRequest;
 import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.message.StreamMessage.ReplyBatch;
 import com.saltmarsh.protocol.model.Candidate;
+import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Offer;
 import com.saltmarsh.protocol.model.StoredBid;
@@ -107,6 +108,7 @@ class PartialRetryTest extends PipelineFixture {
     private void pauseCampaign(int campaignIndex) {
         CellAccount account = wallet.getAccount(campaignIndex);
         account.minFundableRevision = ++account.revision;
+        account.entry = new CatalogEntry(account.campaignIndex, account.revision, account.entry.definition());
     }
 
     private void receiveOffers(Offer... offers) {

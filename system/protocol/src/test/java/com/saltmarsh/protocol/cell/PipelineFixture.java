@@ -97,7 +97,7 @@ abstract class PipelineFixture extends CellFixture implements Caller {
 
     void advanceMillis(int millis) {
         clock.advanceTime(Duration.ofMillis(millis));
-        pipeline.runTimers(clock.getNanos());
+        pipeline.runTimers();
         pipeline.sendResponses();
     }
 }
