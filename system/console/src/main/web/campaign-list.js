@@ -24,6 +24,7 @@ import {
   formatTotal,
 } from "./format.js";
 import { useAction, useResource } from "./hooks.js";
+import { PaceText } from "./pacing.js";
 
 const PAGE_SIZE = 50;
 const POLL_MILLIS = 3000;
@@ -37,6 +38,7 @@ const COLUMNS = [
   { label: "Spent", sort: "-spent", isNumeric: true },
   { label: "Budget", sort: "-budget", isNumeric: true },
   { label: "Delivery", sort: "-budget_used" },
+  { label: "Pace", sort: "pace" },
   { label: "Flight", sort: "end_time" },
   { label: "Spend rate", sort: "-spend_rate", isNumeric: true },
   { label: "Bid CPM", isNumeric: true },
@@ -59,6 +61,7 @@ function ColumnHeader({ column, sort, onSort }) {
 /** @param {{campaign: CampaignSummary, delivery: Delivery}} props */
 function CampaignRow({ campaign, delivery }) {
   const rate = delivery.spend_micros_per_second;
+  const dailyMicros = campaign.daily_budget_micros;
   return html`
     <tr class=${delivery.stale && "is-stale"}>
       <th scope="row" class="campaign-cell">
@@ -69,9 +72,16 @@ function CampaignRow({ campaign, delivery }) {
         </div>
       </th>
       <td><${Badge} ...${STATES[delivery.state]} /></td>
-      <td class="text-end figure-value">${formatDollars(delivery.spent_micros)}</td>
-      <td class="text-end">${formatDollars(campaign.budget_micros)}</td>
+      <td class="text-end text-nowrap">
+        <span class="figure-value">${formatDollars(delivery.spent_micros)}</span>
+        ${dailyMicros !== undefined && html`<div class="note">${formatDollars(delivery.today_spent_micros)} today</div>`}
+      </td>
+      <td class="text-end text-nowrap">
+        ${formatDollars(campaign.budget_micros)}
+        ${dailyMicros !== undefined && html`<div class="note">${formatDollars(dailyMicros)} a day</div>`}
+      </td>
       <td><${DeliveryBar} campaign=${campaign} delivery=${delivery} /></td>
+      <td><${PaceText} campaign=${campaign} progress=${delivery} /></td>
       <td class="text-nowrap">${formatFlight(campaign)}</td>
       <td class="text-end">
         ${delivery.stale ? html`<${Badge} label="Stale" tone="warning" />` : html`<span class="figure-value">${rate ? formatRate(rate) : "–"}</span>`}
@@ -191,6 +201,6 @@ function CampaignTable({ page, sort, pageTokens, isLoading, isFiltered }) {
     <${Pager} tokens=${pageTokens} nextToken=${isLoading ? undefined : page.next_page_token}
       onChange=${(/** @type {string[]} */ tokens) => updateSelection({ pages: tokens.join(".") })}>
       ${formatCount(firstRank)}–${formatCount(firstRank + page.campaigns.length - 1)} of ${formatQuantity(page.totals.campaign_count, "campaign")}.
-      ${" "}The mark on a delivery bar is the elapsed share of the flight.
+      ${" "}The mark on a delivery bar is where an even schedule stands.
     <//>`;
 }

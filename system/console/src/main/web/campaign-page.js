@@ -27,6 +27,7 @@ import {
   formatTime,
 } from "./format.js";
 import { useAction, useResource } from "./hooks.js";
+import { PacingCard } from "./pacing.js";
 import { SpendChartCard } from "./spend-chart.js";
 
 /** @import { Field } from "./fields.js" */
@@ -50,6 +51,7 @@ async function fetchFigures(id, signal) {
 function Balances({ campaign, report, delivery }) {
   const rate = delivery.spend_micros_per_second;
   const presumed = report.presumed_micros > 0 && `${formatDollars(report.presumed_micros)} of it is presumed`;
+  const isPaced = campaign.pacing === "even" || campaign.daily_budget_micros !== undefined;
   const balances = [
     {
       label: "Spent",
@@ -59,7 +61,12 @@ function Balances({ campaign, report, delivery }) {
     },
     { label: "Leased", micros: report.leased_micros, fill: "leased", note: "Held by cells for bidding" },
     { label: "In doubt", micros: report.in_doubt_micros, fill: "doubt", note: "Held by unreachable cells" },
-    { label: "Available", micros: report.available_micros, fill: "available", note: "Not yet leased" },
+    {
+      label: "Available",
+      micros: report.available_micros,
+      fill: "available",
+      note: isPaced ? "Not yet released or leased" : "Not yet leased",
+    },
   ];
   const getShare = (/** @type {Micros} */ micros) => Number(micros) / Number(report.budget_micros);
   const elapsedShare = computeElapsedShare(campaign);
@@ -71,7 +78,7 @@ function Balances({ campaign, report, delivery }) {
       <div class="card-body pt-0">
         <div class="meter meter-large">
           ${balances.map(({ micros, fill }) => html`<span class="fill-${fill}" title=${formatExactDollars(micros)} style=${{ width: `${100 * getShare(micros)}%` }}></span>`)}
-          ${elapsedShare !== null && html`<i class="meter-mark" style=${{ left: `${100 * elapsedShare}%` }}></i>`}
+          ${report.expected_spent_micros !== undefined && html`<i class="meter-mark" title="The schedule" style=${{ left: `${100 * getShare(report.expected_spent_micros)}%` }}></i>`}
         </div>
         <div class="note d-flex justify-content-between mt-2">
           <span>${formatPercent(getShare(report.spent_micros))} of the ${formatDollars(report.budget_micros)} budget spent</span>
@@ -161,6 +168,7 @@ export function CampaignDetailPage({ id, isAdmin }) {
           )}
         </div>
         <div class="stack">
+          <${PacingCard} campaign=${campaign} report=${report} />
           <${ExplainCard} id=${id} version=${[entityTag, delivery.state, report.in_doubt_micros > 0].join()} />
           <${Card} title="Settings">
             <${Settings} fields=${CAMPAIGN_FIELDS.filter(({ path }) => !HEADER_PATHS.includes(path))} object=${campaign} />

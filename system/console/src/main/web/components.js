@@ -3,7 +3,7 @@
 import htm from "htm";
 import { h } from "preact";
 import { useEffect, useRef } from "preact/hooks";
-import { computeElapsedShare, formatClock, formatPercent } from "./format.js";
+import { formatClock, formatPercent } from "./format.js";
 
 /** @import { ApiError } from "./api.js" */
 /** @import { Resource } from "./hooks.js" */
@@ -14,6 +14,7 @@ export const html = htm.bind(h);
 export const STATES = {
   active: { label: "Active", tone: "good" },
   not_started: { label: "Not started", tone: "info" },
+  daily_budget_reached: { label: "Daily limit", tone: "info" },
   paused: { label: "Paused", tone: "warning" },
   exhausted: { label: "Exhausted", tone: "accent" },
   ended: { label: "Ended", tone: "neutral" },
@@ -98,17 +99,18 @@ export function StaleAlert({ resource: { data, isStale, loadedMillis, error } })
   );
 }
 
-/** Shows the spent share of the budget, and marks the elapsed share of the flight. @param {{campaign: CampaignSummary, delivery: Delivery}} props */
+/** Shows the spent share of the budget, and marks the share that its schedule has reached. @param {{campaign: CampaignSummary, delivery: Delivery}} props */
 export function DeliveryBar({ campaign, delivery }) {
   const spentShare = Math.min(1, Number(delivery.spent_micros) / Number(campaign.budget_micros));
-  const elapsedShare = computeElapsedShare(campaign);
-  const flight = elapsedShare === null ? "" : `, ${formatPercent(elapsedShare)} of the flight elapsed`;
-  const description = `${formatPercent(spentShare)} of the budget spent${flight}`;
+  const expectedMicros = delivery.expected_spent_micros;
+  const expectedShare = expectedMicros === undefined ? null : Number(expectedMicros) / Number(campaign.budget_micros);
+  const schedule = expectedShare === null ? "" : `, ${formatPercent(expectedShare)} scheduled`;
+  const description = `${formatPercent(spentShare)} of the budget spent${schedule}`;
   return html`
     <div class="delivery">
       <div class="meter" role="img" aria-label=${description} title=${description}>
         <span class="fill-${delivery.state === "active" ? "spent" : "inactive"}" style=${{ width: `${100 * spentShare}%` }}></span>
-        ${elapsedShare !== null && html`<i class="meter-mark" style=${{ left: `${100 * elapsedShare}%` }}></i>`}
+        ${expectedShare !== null && html`<i class="meter-mark" style=${{ left: `${100 * expectedShare}%` }}></i>`}
       </div>
       <span class="figure-value">${formatPercent(spentShare)}</span>
     </div>`;

@@ -8,6 +8,11 @@ const REASONS = {
   paused: ["Paused", "Resume it to bid again."],
   not_started: ["The flight has not started", ""],
   ended: ["The flight has ended", "Move the end to bid again."],
+  paced: [
+    "It is waiting for its schedule",
+    "This is normal with even pacing. To spend faster, raise the budget or shorten the flight.",
+  ],
+  daily_budget_reached: ["The daily budget is spent", "Raise it to bid again today."],
   exhausted: ["The budget is spent", "Raise the budget to bid again."],
   in_doubt: ["Part of the budget is in doubt", "The Cluster page shows the cell."],
   no_traffic: ["No traffic", "Check the exchange's connection."],
@@ -27,7 +32,6 @@ const RULES = {
   excluded_domains: "The site or app is excluded or unknown",
   excluded_countries: "The country is excluded or unknown",
   excluded_segments: "The user is excluded or unknown",
-  excluded_list_ids: "One of its lists excludes the request",
 };
 
 /** @param {{sample: Explanation["sample"]}} props */
@@ -36,8 +40,8 @@ function Sample({ sample }) {
     { label: "Would win or tie", count: sample.winning, fill: "spent" },
     { label: "Another campaign bids more", count: sample.outbid, fill: "doubt" },
     { label: "The floor is above its maximum", count: sample.below_floor, fill: "doubt" },
-    ...sample.exclusions.map(({ rule, description, impressions }) => ({
-      label: RULES[rule] ?? description,
+    ...sample.exclusions.map(({ rule, description, impressions, list_id }) => ({
+      label: list_id ? `The list ${list_id} excludes the request` : (RULES[rule] ?? description),
       count: impressions,
       fill: "inactive",
     })),
@@ -75,7 +79,7 @@ export function ExplainCard({ id, version }) {
         const [title, remedy] = REASONS[code] ?? [code, ""];
         // The sample below lists the rules that this message repeats.
         const detail = code === "no_matching_requests" ? "" : message;
-        return html`<div class="verdict tone-warning"><strong>${title}</strong>${detail} ${remedy}</div>`;
+        return html`<div class="verdict tone-${code === "paced" ? "info" : "warning"}"><strong>${title}</strong>${detail} ${remedy}</div>`;
       })}
       ${result.sample.impressions > 0 && html`<${Sample} sample=${result.sample} />`}
       <p class="note m-0">Checked at ${formatClock(explanation.loadedMillis)} UTC.</p>

@@ -6,12 +6,12 @@ import { getValue, withValue } from "./fields.js";
 
 /**
  * Edits one field. It parses only text that the user has typed, so an untouched value is saved exactly as it was.
- * @param {{field: Field, value?: Json, error?: string, isReadOnly: boolean, onChange: (value: Json | undefined) => void}} props
+ * @param {{field: Field, value?: Json, error?: string, help?: string, isReadOnly: boolean, onChange: (value: Json | undefined) => void}} props
  */
-function FieldInput({ field, value, error, isReadOnly, onChange }) {
+function FieldInput({ field, value, error, help, isReadOnly, onChange }) {
   const { type } = field;
   const id = useId();
-  const [text, setText] = useState(value === undefined ? "" : type.toInput(value));
+  const [text, setText] = useState(value === undefined ? (type.choices?.[0] ?? "") : type.toInput(value));
 
   /** @param {FormControlEvent} event */
   function parseText({ currentTarget: input }) {
@@ -39,6 +39,10 @@ function FieldInput({ field, value, error, isReadOnly, onChange }) {
     control = html`<select ...${attributes}>${type.choices.map((choice) => html`<option>${choice}</option>`)}</select>`;
   } else if (type.inputType === "textarea") {
     control = html`<textarea rows=${field.columnCount === 12 ? 5 : 3} spellcheck=${false} ...${attributes} />`;
+  } else if (type.suggestions) {
+    control = html`
+      <input type="text" list="${id}-list" ...${attributes} />
+      <datalist id="${id}-list">${type.suggestions.map((suggestion) => html`<option value=${suggestion} />`)}</datalist>`;
   } else if (type.prefix) {
     control = html`<div class="input-group"><span class="input-group-text">${type.prefix}</span>${control}</div>`;
   }
@@ -46,7 +50,7 @@ function FieldInput({ field, value, error, isReadOnly, onChange }) {
     <div class="col-md-${field.columnCount ?? 4}">
       <label class="form-label ${field.isRequired && "is-required"}" for=${id}>${field.label}</label>
       ${control}
-      <div id="${id}-help" class="form-text ${error && "text-danger"}">${error ?? field.help}</div>
+      <div id="${id}-help" class="form-text ${error && "text-danger"}">${error ?? help}</div>
     </div>`;
 }
 
@@ -60,7 +64,7 @@ export function FieldGrid({ fields, object, errors, pathPrefix = "", readOnlyPat
       ${fields.map((field) => {
         const error = errors.find((error) => `${error.field}[`.startsWith(`${pathPrefix}${field.path}[`));
         return html`<${FieldInput} key=${field.path} field=${field} value=${getValue(object, field.path)} error=${error?.message}
-          isReadOnly=${field.path === readOnlyPath}
+          help=${typeof field.help === "function" ? field.help(object) : field.help} isReadOnly=${field.path === readOnlyPath}
           onChange=${(/** @type {Json | undefined} */ value) => onChange(withValue(object, field.path, value))} />`;
       })}
     </div>`;

@@ -7,6 +7,7 @@ import {
   formatCpm,
   formatDecimal,
   formatExactDollars,
+  formatLocalTime,
   formatTime,
   parseDecimal,
   TOTAL_SCALE,
@@ -19,14 +20,15 @@ import {
  * @property {(value: Json) => string} [toDisplay] defaults to `toInput`
  * @property {string} [inputType] the type of an input element, or "textarea"
  * @property {string} [prefix]
- * @property {string[]} [choices]
+ * @property {string[]} [choices] the first is the default
+ * @property {string[]} [suggestions]
  *
  * @typedef {object} Field
  * @property {string} path member names, separated by dots
  * @property {string} label
  * @property {FieldType} type
  * @property {number} [columnCount] of 12; default 4
- * @property {string} [help]
+ * @property {string | ((object: JsonObject) => string)} [help]
  * @property {boolean} [isRequired]
  * @property {string[]} [formats] the creative formats that have the field; default all
  */
@@ -104,6 +106,12 @@ const DEVICES = {
     /** @type {number[]} */ (value).map((code) => (code > 1 && DEVICE_TYPES[code - 1]) || code).join(", "),
   toDisplay: (value) => /** @type {number[]} */ (value).map((code) => DEVICE_TYPES[code - 1] ?? code).join(", "),
 };
+
+/** Returns the help of a time, which also gives it in the campaign's zone. @param {string} path @param {string} text @returns {(campaign: JsonObject) => string} */
+function createTimeHelp(path, text) {
+  return ({ [path]: time, time_zone: zone }) =>
+    time && zone ? `${text} That is ${formatLocalTime(String(time), String(zone))}.` : text;
+}
 
 /** The names of OpenRTB Native's asset types, from code 1. */
 const IMAGE_TYPES = ["icon", "logo", "main"];
@@ -193,8 +201,36 @@ export const CAMPAIGN_SECTIONS = [
         type: CPM,
         help: "The highest floor to meet. Default: the bid.",
       },
-      { path: "start_time", label: "Start", type: TIME, help: "In UTC." },
-      { path: "end_time", label: "End", type: TIME, help: "In UTC. Bidding stops at this time." },
+      { path: "start_time", label: "Start", type: TIME, help: createTimeHelp("start_time", "In UTC.") },
+      {
+        path: "end_time",
+        label: "End",
+        type: TIME,
+        help: createTimeHelp("end_time", "In UTC. Bidding stops at this time."),
+      },
+    ],
+  },
+  {
+    title: "Pacing",
+    fields: [
+      {
+        path: "pacing",
+        label: "Pacing",
+        type: { ...TEXT, choices: ["asap", "even"] },
+        help: "asap spends as fast as it can. even spreads the budget over the flight, and the daily budget over the day.",
+      },
+      {
+        path: "daily_budget_micros",
+        label: "Daily budget",
+        type: DOLLARS,
+        help: "A hard limit. Nothing carries over.",
+      },
+      {
+        path: "time_zone",
+        label: "Time zone",
+        type: { ...TEXT, suggestions: Intl.supportedValuesOf("timeZone") },
+        help: "Where its day ends at midnight. Default: UTC.",
+      },
     ],
   },
   {

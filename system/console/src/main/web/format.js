@@ -99,13 +99,43 @@ export function formatTime(time) {
   return `${DATE.format(new Date(time))}, ${formatClock(time)} UTC`;
 }
 
-/** The end is exclusive, so an end at midnight shows the day before it. @param {CampaignSummary} campaign @returns {string} */
-export function formatFlight({ start_time, end_time }) {
-  const lastDay = end_time && formatDate(Date.parse(end_time) - 1);
+/** @type {Map<string, Intl.DateTimeFormat>} */
+const OFFSET_FORMATS = new Map();
+
+/** Returns a time whose UTC fields are the local ones of `zone`, or null if the browser lacks the zone. @param {number} timeMillis @param {string} zone @returns {number | null} */
+function shiftToZone(timeMillis, zone) {
+  let offset = zone;
+  if (!zone.startsWith("UTC")) {
+    try {
+      const format =
+        OFFSET_FORMATS.get(zone) ?? new Intl.DateTimeFormat(LOCALE, { timeZone: zone, timeZoneName: "longOffset" });
+      OFFSET_FORMATS.set(zone, format);
+      offset = format.format(timeMillis);
+    } catch {
+      return null;
+    }
+  }
+  const [, sign, hours = 0, minutes = 0, seconds = 0] = /([+-])(\d\d?)(?::?(\d\d))?(?::(\d\d))?$/.exec(offset) ?? [];
+  return timeMillis + (sign === "-" ? -1000 : 1000) * (3600 * Number(hours) + 60 * Number(minutes) + Number(seconds));
+}
+
+/** Falls back to UTC while `zone` is being typed. @param {string} time @param {string} zone @returns {string} */
+export function formatLocalTime(time, zone) {
+  const localMillis = shiftToZone(Date.parse(time), zone);
+  return localMillis === null
+    ? formatTime(time)
+    : `${DATE.format(localMillis)}, ${formatClock(localMillis)} in ${zone}`;
+}
+
+/** The dates are in the campaign's zone. The end is exclusive, so an end at midnight shows the day before it. @param {CampaignSummary} campaign @returns {string} */
+export function formatFlight({ start_time, end_time, time_zone = "UTC" }) {
+  const formatLocalDate = (/** @type {number} */ millis) => formatDate(shiftToZone(millis, time_zone) ?? millis);
+  const lastDay = end_time && formatLocalDate(Date.parse(end_time) - 1);
   if (!start_time) {
     return lastDay ? `Until ${lastDay}` : "No dates";
   }
-  return lastDay ? `${formatDate(start_time)} – ${lastDay}` : `From ${formatDate(start_time)}`;
+  const firstDay = formatLocalDate(Date.parse(start_time));
+  return lastDay ? `${firstDay} – ${lastDay}` : `From ${firstDay}`;
 }
 
 /** Returns the elapsed share of the flight, or null unless it has both dates. @param {CampaignSummary} campaign @returns {number | null} */

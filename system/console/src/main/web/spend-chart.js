@@ -4,6 +4,7 @@ import { Card, html, Placeholder } from "./components.js";
 import { DAY_MILLIS, formatClock, formatDay, formatDollars } from "./format.js";
 import { useResource, useSamples } from "./hooks.js";
 import { COLORS, LineChart } from "./line-chart.js";
+import { projectSchedule } from "./pacing.js";
 
 /** @import { Series } from "./line-chart.js" */
 
@@ -77,10 +78,12 @@ function FlightChart({ campaign, report }) {
       points: [fromMillis, lastMillis].map((x) => ({ x, y: budgetMicros })),
     },
   ];
-  if (startMillis !== null && endMillis !== null && endMillis > fromMillis && startMillis < lastMillis) {
-    const times = [Math.max(startMillis, fromMillis), Math.min(endMillis, lastMillis)];
-    const points = times.map((x) => ({ x, y: (budgetMicros * (x - startMillis)) / (endMillis - startMillis) }));
-    series.push({ label: "Even delivery", color: COLORS.reference, isReference: true, points });
+  const points =
+    report.expected_spent_micros === undefined || campaign.status === "paused"
+      ? []
+      : projectSchedule(campaign, Number(report.expected_spent_micros), Date.now(), lastMillis);
+  if (points.length > 0) {
+    series.push({ label: "Schedule", color: COLORS.reference, isReference: true, points });
   }
   return html`<${LineChart} description="Cumulative spend by UTC day" series=${series} tickMillis=${DAY_MILLIS} formatX=${formatDay} formatY=${formatMicros} />`;
 }

@@ -14,6 +14,9 @@ type CampaignSummary = {
   bid_price_micros: Micros;
   start_time?: string;
   end_time?: string;
+  pacing?: "asap" | "even";
+  daily_budget_micros?: Micros;
+  time_zone?: string;
 };
 type Creative = { id: string; format: string; width?: number; height?: number; markup?: string; native?: NativeAd };
 type NativeAd = {
@@ -23,8 +26,15 @@ type NativeAd = {
 };
 type Campaign = CampaignSummary & { targeting: JsonObject; creatives: Creative[] };
 type VersionedCampaign = { body: Campaign; entityTag: string };
-type CampaignState = "active" | "not_started" | "exhausted" | "paused" | "ended";
-type Delivery = { state: CampaignState; spent_micros: Micros; spend_micros_per_second?: Micros; stale?: true };
+type CampaignState = "active" | "not_started" | "daily_budget_reached" | "exhausted" | "paused" | "ended";
+type Delivery = {
+  state: CampaignState;
+  spent_micros: Micros;
+  today_spent_micros: Micros;
+  expected_spent_micros?: Micros;
+  spend_micros_per_second?: Micros;
+  stale?: true;
+};
 type CampaignTotals = {
   campaign_count: number;
   budget_micros: Micros;
@@ -39,6 +49,8 @@ type CampaignPage = {
   next_page_token?: string;
 };
 type SpendReport = Record<`${"budget" | "spent" | "leased" | "in_doubt" | "available" | "presumed"}_micros`, Micros> & {
+  today_spent_micros: Micros;
+  expected_spent_micros?: Micros;
   as_of: string;
   stale: boolean;
 };
@@ -46,7 +58,7 @@ type DailyRow = { date: string; confirmed_micros: Micros; presumed_micros: Micro
 type Explanation = {
   reasons: { code: string; message: string }[];
   sample: Record<"impressions" | "matching" | "below_floor" | "outbid" | "winning", number> & {
-    exclusions: { rule: string; description: string; impressions: number }[];
+    exclusions: { rule: string; description: string; impressions: number; list_id?: string }[];
   };
 };
 type Change = { field: string; old: Json; new: Json };

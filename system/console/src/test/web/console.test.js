@@ -44,6 +44,44 @@ describe("console", () => {
       await waitForStatistic(page, "Cells", /\d bidder/);
     });
 
+    it("paces a campaign, and shows its day, its schedule and why it waits", async (test) => {
+      await fixture.putCampaign(
+        createCampaign("paced", { bid_price_micros: 250_000, end_time: "2099-04-01T04:00:00Z" }),
+      );
+      const page = await fixture.openPage(test, "campaigns/paced/edit");
+      await page.getByRole("textbox", { name: "Daily budget" }).fill("0.30");
+      await page.getByLabel("Time zone").fill("New York");
+      await clickButton(page, "Save changes");
+      await waitForText(page.locator(".form-text"), "did you mean America/New_York?");
+      await page.getByLabel("Time zone").fill("America/New_York");
+      await waitForText(page, "That is Apr 1, 2099, 00:00:00 in America/New_York.");
+      // The zone's next midnight must not fall into this test.
+      await page.getByLabel("Time zone").fill(`UTC${new Date().getUTCHours() < 12 ? "+" : "-"}6`);
+      await clickButton(page, "Save changes");
+      await waitForHeading(page, "paced");
+      await fixture.waitForBid("paced.example");
+      await waitForStatistic(page, "Today", "$0.25 of $0.30");
+      await waitForText(page, "The daily budget is spent");
+
+      await page.getByRole("link", { name: "Edit" }).click();
+      await page.getByRole("textbox", { name: "Daily budget" }).fill("");
+      await page.getByRole("combobox", { name: "Pacing" }).selectOption("even");
+      await clickButton(page, "Save changes");
+      await waitForHeading(page, "paced");
+      await fixture.waitForBid("paced.example");
+      await waitForStatistic(page, "Spent", "$0.50");
+      await clickButton(page, "Check again");
+      await waitForText(page, "It is waiting for its schedule");
+      const chart = page.getByRole("img", { name: "Cumulative spend" });
+      assert.equal(await chart.evaluate((canvas) => Chart.getChart(canvas).data.datasets.at(-1).label), "Schedule");
+
+      const end_time = new Date(Date.now() + 60_000).toISOString();
+      await fixture.putCampaign(createCampaign("behind", { pacing: "even", end_time }));
+      await page.getByRole("link", { name: "Campaigns", exact: true }).click();
+      await clickButton(page, "Pace");
+      await waitForText(page.locator("tbody tr").first(), "0.0% of schedule");
+    });
+
     it("searches, sorts, pages, filters and exports", async (test) => {
       const page = await fixture.openPage(test, "campaigns");
       const firstRow = page.locator("tbody tr").first();
@@ -110,7 +148,7 @@ describe("console", () => {
     it("shows both versions of a conflicting edit, and a merge keeps the other user's pause", async (test) => {
       await fixture.putCampaign(createCampaign("conflict"));
       const page = await fixture.openPage(test, "campaigns/conflict/edit");
-      await page.getByRole("textbox", { name: "Budget" }).fill("7");
+      await page.getByRole("textbox", { name: "Budget", exact: true }).fill("7");
       await fixture.putCampaign(createCampaign("conflict", { budget_micros: 9_000_000, status: "paused" }));
       await clickButton(page, "Save changes");
       const rows = page.getByRole("dialog").locator("tbody tr");

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { it } from "node:test";
 import { computeRates } from "../../main/web/cluster-health.js";
-import { formatDecimal, formatDollars, parseDecimal } from "../../main/web/format.js";
+import { formatDecimal, formatDollars, formatFlight, parseDecimal } from "../../main/web/format.js";
 
 it("converts amounts exactly", () => {
   for (const micros of [0n, 1n, 10n, 999_999n, 1_250_500_000n, 2n ** 63n - 1n]) {
@@ -15,6 +15,13 @@ it("refuses an amount that is ambiguous or too precise", () => {
   for (const text of ["1,250", "1,5", "1e3", "-1", ".", "$", "0.0001"]) {
     assert.throws(() => parseDecimal(text, 3), RangeError, text);
   }
+});
+
+it("gives a flight's dates in the campaign's zone", () => {
+  const flight = { start_time: "2099-03-01T05:00:00Z", end_time: "2099-04-01T04:00:00Z" };
+  assert.equal(formatFlight({ ...flight, time_zone: "America/New_York" }), "Mar 1, 2099 – Mar 31, 2099");
+  assert.equal(formatFlight({ ...flight, time_zone: "UTC-05:00:01" }), "Feb 28, 2099 – Mar 31, 2099");
+  assert.equal(formatFlight({ ...flight, time_zone: "Mars/Gale" }), "Mar 1, 2099 – Apr 1, 2099");
 });
 
 it("derives goodput from two samples, but not across a gateway's restart", () => {
