@@ -27,7 +27,7 @@ export function PaceText({ campaign, progress }) {
     return html`<span class="note">${campaign.pacing === "even" ? "Even" : "ASAP"}</span>`;
   }
   return pace.isBehind
-    ? html`<span class="status-badge tone-warning">${formatPercent(pace.share)} of schedule</span>`
+    ? html`<div><span class="status-badge tone-warning">Behind</span> <span class="note figure-value">${formatPercent(pace.share)}</span></div>`
     : html`<span class="text-nowrap">On schedule</span>`;
 }
 
@@ -75,7 +75,7 @@ export function PacingCard({ campaign, report }) {
   const expectedMicros = report.expected_spent_micros;
   const scheduleNote = computePace(campaign, report)?.isBehind
     ? "It has found too few impressions. What it lacks is spread over the remaining time."
-    : "It has spent what even pacing has released.";
+    : "Its spend keeps up with the schedule.";
   return (
     (dailyMicros !== undefined || expectedMicros !== undefined) &&
     html`

@@ -79,7 +79,7 @@ describe("console", () => {
       await fixture.putCampaign(createCampaign("behind", { pacing: "even", end_time }));
       await page.getByRole("link", { name: "Campaigns", exact: true }).click();
       await clickButton(page, "Pace");
-      await waitForText(page.locator("tbody tr").first(), "0.0% of schedule");
+      await waitForText(page.locator("tbody tr").first(), "Behind 0.0%");
     });
 
     it("searches, sorts, pages, filters and exports", async (test) => {
