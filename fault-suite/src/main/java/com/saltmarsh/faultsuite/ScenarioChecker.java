@@ -67,6 +67,9 @@ final class ScenarioChecker {
     void checkSafety(JsonNode reconciliation, Path receiptsFile) throws IOException {
         SAFETY_CHECKS.forEach(this::requirePassed);
         Stream.of(Check.Name.P2, Check.Name.P3).forEach(this::requireNotViolated);
+        if (scenario.setup() == Setup.PACED) {
+            Stream.of(Check.Name.P6, Check.Name.RELEASE).forEach(this::requirePassed);
+        }
         if (report.wrongReportCount() > 0) {
             failures.add("P4 has wrongReportCount=" + report.wrongReportCount());
         }
@@ -111,7 +114,7 @@ final class ScenarioChecker {
     /** These checks need idle CPUs. They follow {@link #checkSafety}, whose figures they use. */
     void checkRecovery() {
         Stream.of(Check.Name.P4, Check.Name.P5, Check.Name.EXHAUSTION).forEach(this::requirePassed);
-        requireNotViolated(Check.Name.EDITS);
+        Stream.of(Check.Name.EDITS, Check.Name.DELIVERY).forEach(this::requireNotViolated);
         if (events.stream().anyMatch(event -> event.kind() == FaultEvent.Kind.CUT_OFF)) {
             requirePassed(Check.Name.P2);
         }

@@ -94,6 +94,9 @@ final class Scenarios {
         standalone.addScenario(
                 "write-off", Requirement.NONE, RecoveryLimits.AFTER_REPAIR, 45, WriteOff::loseCellAndWriteOff);
 
+        var paced = new Scenarios(Setup.PACED);
+        paced.addKill(LEADER_AND_GATEWAY, 30);
+
         var https = new Scenarios(Setup.HTTPS);
         https.addScenario(
                 "rotate-certificates",
@@ -168,6 +171,7 @@ final class Scenarios {
                         local,
                         threeGateways,
                         standalone,
+                        paced,
                         https,
                         nextBuild,
                         embedded,

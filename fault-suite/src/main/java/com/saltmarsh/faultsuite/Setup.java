@@ -16,6 +16,8 @@ enum Setup {
     EMBEDDED("embedded-", Durability.LOCAL, 3, 3, 2, Embedding.SERVING),
     /** Followers answer grant requests, as in a large fleet. */
     FOLLOWER_GRANTS("follower-grants-", Durability.LOCAL, 3, 3, 2, Embedding.SERVING),
+    /** The product's defaults. The campaigns under Zipf demand are paced, and have midnights during the fault. */
+    PACED("paced-", Durability.LOCAL, 2, 3, 2, Embedding.SERVING),
     /** Every node serves HTTPS. */
     HTTPS("https-", Durability.LOCAL, 3, 3, 2, Embedding.SERVING),
     /** Has the {@link NextBuild}. Gateways and bidders skip their warm-up, which would take most of the time of 35 restarts. */

@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
 /** {@code saltmarsh demo}. */
 @Command(
         name = "demo",
-        description = "Start a temporary cluster, send it traffic, kill a bidder, and judge each promise.",
+        description = "Start a temporary cluster, send traffic to paced campaigns, kill a bidder, and judge each promise.",
         footer = {
             "",
             "Examples:",
@@ -85,7 +85,7 @@ final class DemoCommand implements Callable<Integer> {
         Phase flashCrowd = Phase.createFlashCrowd(2, DURATION_SECONDS, 8_000L * requestsPerSecond);
         var workload = new Workload(WorkloadSpec.createZipf(1, campaignCount, requestsPerSecond, DURATION_SECONDS)
                 .withDefaultRestrictions()
-                .withPhases(flashCrowd));
+                .withPhases(flashCrowd, Phase.createPaced(0, DURATION_SECONDS)));
         Path directory = Files.createTempDirectory("saltmarsh-demo-");
         System.err.printf(
                 "Starting 3 wallet replicas, 2 gateways with a %d ms deadline and 4 bidders in %s%n",
