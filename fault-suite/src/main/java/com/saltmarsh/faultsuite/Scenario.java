@@ -1,11 +1,11 @@
 package com.saltmarsh.faultsuite;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.saltmarsh.load.workload.Phase;
 import com.saltmarsh.load.workload.Workload;
 import com.saltmarsh.load.workload.WorkloadSpec;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A script of faults and repairs, which starts at {@link #FAULT_SECOND} of a run of {@code durationSeconds}. Campaign
@@ -57,20 +57,15 @@ record Scenario(
     Workload createWorkload() {
         long faultProbeMicros = PROBE_MICROS_PER_SECOND * FAULT_SECOND + PROBE_MICROS_PER_SECOND / 2;
         List<Phase> phases = new ArrayList<>(List.of(
-                        new Phase(
-                                Phase.Kind.PARALLEL,
-                                0,
-                                durationSeconds,
-                                PROBE_SHARE,
-                                PROBE_CAMPAIGN_COUNT,
-                                faultProbeMicros),
-                        new Phase(Phase.Kind.PARALLEL, durationSeconds - 4, durationSeconds, PROBE_SHARE, 1, 2_000_000),
-                        Phase.createEdits(0, editDurationSeconds, 4)));
+                new Phase(Phase.Kind.PARALLEL, 0, durationSeconds, PROBE_SHARE, PROBE_CAMPAIGN_COUNT, faultProbeMicros),
+                new Phase(Phase.Kind.PARALLEL, durationSeconds - 4, durationSeconds, PROBE_SHARE, 1, 2_000_000),
+                Phase.createEdits(0, editDurationSeconds, 4)));
         if (setup == Setup.PACED) {
             // Three zones have their midnights at the fault, and 2 s and 4 s after it.
             phases.add(Phase.createPaced(0, FAULT_SECOND * 5 / 2));
         }
-        return new Workload(WorkloadSpec.createZipf(1, 2_000, REQUESTS_PER_SECOND, durationSeconds).withPhases(phases.toArray(Phase[]::new)));
+        return new Workload(WorkloadSpec.createZipf(1, 2_000, REQUESTS_PER_SECOND, durationSeconds)
+                .withPhases(phases.toArray(Phase[]::new)));
     }
 
     /**

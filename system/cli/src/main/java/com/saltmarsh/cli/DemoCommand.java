@@ -34,7 +34,8 @@ import picocli.CommandLine.Option;
 /** {@code saltmarsh demo}. */
 @Command(
         name = "demo",
-        description = "Start a temporary cluster, send traffic to paced campaigns, kill a bidder, and judge each promise.",
+        description =
+                "Start a temporary cluster, send traffic to paced campaigns, kill a bidder, and judge each promise.",
         footer = {
             "",
             "Examples:",

@@ -34,7 +34,8 @@ class PackageIT {
 
         CommandRun demo = runProcess(Map.of(), link, "demo");
 
-        assertThat(demo.expectSuccess()).contains("P1", "P2", "P3", "P4", "P5", "verdict=valid");
+        assertThat(demo.expectSuccess())
+                .contains("P1", "P2", "P3", "P4", "P5", "P6 daily limit   PASSED", "verdict=valid");
         assertThat(demo.errors()).contains("Killed bidder-0");
         assertThat(root.resolve("cache/gateway.aot")).isNotEmptyFile();
         assertThat(root.resolve("cache/bidder.aot")).isNotEmptyFile();
