@@ -18,14 +18,14 @@ final class AnswerChecker {
     private final List<CampaignHistory> campaigns;
     private final CandidateIndex allCampaigns;
     private final MissDetector missDetector;
-    private final long timeErrorMicros;
+    private final long clockSkewMicros;
 
     AnswerChecker(Workload workload, List<CampaignHistory> campaigns, long clockSkewMicros) {
         this.workload = workload;
         this.campaigns = campaigns;
         allCampaigns = new CandidateIndex(campaigns);
         missDetector = new MissDetector(campaigns, clockSkewMicros);
-        timeErrorMicros = clockSkewMicros + PacingChecker.LEDGER_TIME_ERROR_MICROS;
+        this.clockSkewMicros = clockSkewMicros;
     }
 
     /** Must be called for one second after another. */
@@ -96,7 +96,8 @@ final class AnswerChecker {
             return "the campaign is paused or has ended";
         }
         if (!winner.mayBeInFlight(
-                exchange.sentMicros() - timeErrorMicros, exchange.receivedMicros() + timeErrorMicros)) {
+                exchange.sentMicros() - clockSkewMicros - PacingChecker.MAX_TIME_LAG_MICROS,
+                exchange.receivedMicros() + clockSkewMicros + PacingChecker.MAX_TIME_LEAD_MICROS)) {
             return "the time is outside the campaign's flight";
         }
         for (Creative creative : winner.campaign.creatives()) {

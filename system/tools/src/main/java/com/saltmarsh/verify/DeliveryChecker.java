@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -209,16 +210,24 @@ public final class DeliveryChecker {
         long maxMidnightDelayMicros;
 
         String formatText() {
-            return String.format(
-                    Locale.ROOT,
-                    "with ample demand, %d schedules lagged by up to %.0f%% of their tolerance, %d flights ended with up to %.2f%% unspent,"
-                            + " and %d campaigns bid within %s of midnight",
-                    scheduleCount,
-                    100 * maxToleranceShare,
-                    endedCount,
-                    100 * maxUnspentShare,
-                    midnightCount,
-                    formatSeconds(maxMidnightDelayMicros));
+            var parts = new StringJoiner(", ", "with ample demand, ", "")
+                    .setEmptyValue("no paced campaign had ample demand for 5 s without a fault");
+            if (scheduleCount > 0) {
+                parts.add(String.format(
+                        Locale.ROOT,
+                        "%d schedules lagged by up to %.0f%% of their tolerance",
+                        scheduleCount,
+                        100 * maxToleranceShare));
+            }
+            if (endedCount > 0) {
+                parts.add(String.format(
+                        Locale.ROOT, "%d flights ended with up to %.2f%% unspent", endedCount, 100 * maxUnspentShare));
+            }
+            if (midnightCount > 0) {
+                parts.add("%d campaigns bid within %s of midnight"
+                        .formatted(midnightCount, formatSeconds(maxMidnightDelayMicros)));
+            }
+            return parts.toString();
         }
     }
 }

@@ -11,12 +11,16 @@ import java.util.List;
 
 /** Checks that no campaign spends more in a local day than its daily budget, or sooner than its schedule allows. */
 public final class PacingChecker {
-    /** How far the ledger's time may be from that of a healthy machine. */
-    static final long LEDGER_TIME_ERROR_MICROS = 100_000;
+    /** How far ledger time may be ahead of a correct clock. */
+    static final long MAX_TIME_LEAD_MICROS = 100_000;
+
+    /** How far it may be behind at a gateway, which gets it from the leader with the delay of a busy machine. */
+    static final long MAX_TIME_LAG_MICROS = 500_000;
 
     private final Workload workload;
     private final List<CampaignHistory> campaigns;
-    private final long timeErrorMicros;
+    private final long leadMicros;
+    private final long lagMicros;
     /** By campaign and period: the bids that were requested and received within it. */
     private final long[][] receivedMicros;
     /** By campaign and period: the confirmed and presumed receipts that are dated within it. */
@@ -29,7 +33,8 @@ public final class PacingChecker {
     public PacingChecker(Workload workload, List<CampaignHistory> campaigns, long clockSkewMicros) {
         this.workload = workload;
         this.campaigns = campaigns;
-        timeErrorMicros = clockSkewMicros + LEDGER_TIME_ERROR_MICROS;
+        leadMicros = clockSkewMicros + MAX_TIME_LEAD_MICROS;
+        lagMicros = clockSkewMicros + MAX_TIME_LAG_MICROS;
         receivedMicros = createTotals();
         receiptMicros = createTotals();
         lastEarlierResponseMicros = new long[campaigns.size()];
@@ -45,13 +50,12 @@ public final class PacingChecker {
             addSpend(
                     receivedMicros,
                     winnerIndex,
-                    exchange.sentMicros() - timeErrorMicros,
-                    exchange.receivedMicros() + timeErrorMicros,
+                    exchange.sentMicros() - lagMicros,
+                    exchange.receivedMicros() + leadMicros,
                     exchange.answer().getSpentMicros());
             List<ReleasePeriod> periods = campaigns.get(winnerIndex).periods;
             if (periods.size() > 1
-                    && exchange.sentMicros() - timeErrorMicros
-                            < periods.getLast().startMicros()) {
+                    && exchange.sentMicros() - lagMicros < periods.getLast().startMicros()) {
                 lastEarlierResponseMicros[winnerIndex] =
                         Math.max(lastEarlierResponseMicros[winnerIndex], exchange.receivedMicros());
             }
@@ -131,11 +135,11 @@ public final class PacingChecker {
         long fromMicros = period.followsMidnight() ? lastEarlierResponseMicros[entry.index] : -Incident.NEVER;
         long earlierMicros = entry.spend.getSpendAt(fromMicros);
         boolean isReached = false;
-        int endIndex = entry.spend.countBidsUntil(period.endMicros() - timeErrorMicros);
+        int endIndex = entry.spend.countBidsUntil(period.endMicros() - leadMicros);
         for (int index = entry.spend.countBidsUntil(fromMicros); index < endIndex; index++) {
             long timeMicros = entry.spend.getTimeMicros(index);
             long spentMicros = entry.spend.getSpendAfterBid(index) - earlierMicros;
-            long allowedMicros = period.computeScheduledMicros(timeMicros + timeErrorMicros) + headStartMicros;
+            long allowedMicros = period.computeScheduledMicros(timeMicros + leadMicros) + headStartMicros;
             if (spentMicros > allowedMicros) {
                 violations.addViolation("%s had spent %d micros of %s at %s, when at most %d were released"
                         .formatted(
