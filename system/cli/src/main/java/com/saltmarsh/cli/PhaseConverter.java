@@ -12,7 +12,7 @@ import picocli.CommandLine.TypeConversionException;
 /** Parses {@code NAME[,KEY=VALUE...]}, the argument of {@code saltmarsh load --phase}. */
 final class PhaseConverter implements ITypeConverter<Phase> {
     static final String NAMES =
-            "flash-crowd, moving-crowd, cascade, floors, near-exhaustion, single-winner, edits, paced or midnight";
+            "flash-crowd, moving-crowd, cascade, floors, near-exhaustion, single-winner, edits, exclusions, paced or midnight";
     private static final List<String> KEYS = List.of("start", "end", "share", "campaigns", "budget");
 
     @Override
@@ -45,6 +45,7 @@ final class PhaseConverter implements ITypeConverter<Phase> {
             case "near-exhaustion" -> Phase.createNearExhaustion(startSecond, endSecond, 50);
             case "single-winner" -> Phase.createSingleWinner(startSecond, endSecond);
             case "edits" -> Phase.createEdits(startSecond, endSecond, 20);
+            case "exclusions" -> Phase.createExclusions(startSecond, endSecond, 20);
             case "paced" -> Phase.createPaced(startSecond, endSecond);
             case "midnight" -> Phase.createMidnight(startSecond, endSecond);
             default -> throw new IllegalArgumentException("the name must be " + NAMES);

@@ -1,5 +1,7 @@
 package com.saltmarsh.load;
 
+import com.saltmarsh.campaign.ExclusionList;
+import org.jspecify.annotations.Nullable;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.load.BlockingHttpClient.Reply;
 import com.saltmarsh.load.record.EditResult;
@@ -45,15 +47,15 @@ final class CampaignEditor {
             Campaign edited = edit.applyTo(campaign, clock.startTime);
             clock.sleepUntil(Duration.ofMillis(edit.offsetMillis()));
             long sentMicros = clock.getMicros();
-            Status status = putUntilDecided(edited);
+            Status status = putUntilDecided(edited, edit.findEditedList(campaign));
             writer.writeEdit(new EditResult(editIndex, sentMicros, clock.getMicros(), status));
             campaign = status == Status.REFUSED ? campaign : edited;
         }
     }
 
-    private Status putUntilDecided(Campaign campaign) throws InterruptedException {
+    private Status putUntilDecided(Campaign campaign, @Nullable ExclusionList list) throws InterruptedException {
         do {
-            Reply reply = wallet.putCampaign(campaign);
+            Reply reply = list == null ? wallet.putCampaign(campaign) : wallet.replaceList(list);
             // Status 412 shows that an earlier attempt has committed, but not that it binds.
             if (!reply.isServerFailure() && reply.status() != 412) {
                 return reply.isSuccess() ? Status.ACKNOWLEDGED : Status.REFUSED;

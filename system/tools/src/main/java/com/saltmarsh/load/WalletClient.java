@@ -102,7 +102,15 @@ final class WalletClient {
 
     /** Replaces the current version, so an attempt that is delayed cannot undo a later edit. */
     Reply putCampaign(Campaign campaign) throws InterruptedException {
-        String path = "/v1/campaigns/" + campaign.id();
+        return replaceResource("/v1/campaigns/" + campaign.id(), CampaignJson.format(campaign));
+    }
+
+    /** As {@link #putCampaign}. */
+    Reply replaceList(ExclusionList list) throws InterruptedException {
+        return replaceResource("/v1/lists/" + list.id(), list.toTree().toString());
+    }
+
+    private Reply replaceResource(String path, String json) throws InterruptedException {
         Reply current = getResource(path, CALL_TIMEOUT);
         if (!current.isSuccess()) {
             return current;
@@ -110,7 +118,7 @@ final class WalletClient {
         HttpRequest.Builder request = HttpRequest.newBuilder()
                 .header("Content-Type", "application/json")
                 .header("If-Match", current.entityTag())
-                .PUT(BodyPublishers.ofString(CampaignJson.format(campaign)));
+                .PUT(BodyPublishers.ofString(json));
         return sendRequest(request, path, CALL_TIMEOUT);
     }
 

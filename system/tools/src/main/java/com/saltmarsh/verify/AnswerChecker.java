@@ -93,7 +93,7 @@ final class AnswerChecker {
             return "the price must be %d micros".formatted(expectedMicros);
         }
         if (!winner.mayBeActive(exchange.sentMicros(), exchange.receivedMicros())) {
-            return "the campaign is paused or has ended";
+            return "the campaign is paused or has ended, or excludes the request";
         }
         if (!winner.mayBeInFlight(
                 exchange.sentMicros() - clockSkewMicros - PacingChecker.MAX_TIME_LAG_MICROS,

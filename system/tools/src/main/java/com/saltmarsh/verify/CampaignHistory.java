@@ -231,14 +231,14 @@ public final class CampaignHistory {
         Version last = versions.getLast();
         boolean isActive = switch (edit.kind()) {
             case RAISE_BUDGET, LOWER_BUDGET -> last.isActive();
-            case PAUSE, END -> false;
-            case RESUME -> true;
+            case PAUSE, END, EXCLUDE -> false;
+            case RESUME, INCLUDE -> true;
         };
         long decidedMicros =
                 result.status() == EditResult.Status.UNKNOWN ? NEVER : result.receivedMicros() + clockSkewMicros;
         boolean bindsAtOnce = switch (edit.kind()) {
-            case PAUSE, END, LOWER_BUDGET -> true;
-            case RESUME, RAISE_BUDGET -> false;
+            case PAUSE, END, LOWER_BUDGET, EXCLUDE -> true;
+            case RESUME, RAISE_BUDGET, INCLUDE -> false;
         };
         minBudgetMicros = Math.min(minBudgetMicros, edit.budgetMicros());
         versions.add(new Version(

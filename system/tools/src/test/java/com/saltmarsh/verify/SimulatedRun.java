@@ -1,5 +1,6 @@
 package com.saltmarsh.verify;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.saltmarsh.campaign.Campaign;
@@ -72,6 +73,7 @@ final class SimulatedRun {
         pacers = workload.getCampaigns().stream().map(ReferencePacer::new).toList();
         random = new SplittableRandom(spec.seed());
         auction = new ReferenceAuction(workload.getCampaigns().size());
+        workload.getLists().forEach(auction::putList);
         IntStream.range(0, auction.campaigns.length)
                 .forEach(index ->
                         auction.putCampaign(index, workload.getCampaigns().get(index)));
@@ -192,6 +194,7 @@ final class SimulatedRun {
                 if (isRefused) {
                     refusedEditCount++;
                 } else if (appliesEdit.test(edit)) {
+                    Optional.ofNullable(edit.findEditedList(auction.campaigns[edit.campaignIndex()])).ifPresent(auction::putList);
                     auction.putCampaign(
                             edit.campaignIndex(),
                             edit.applyTo(auction.campaigns[edit.campaignIndex()], START_TIME.plus(endDelay)));

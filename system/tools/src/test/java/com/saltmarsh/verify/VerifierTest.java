@@ -66,6 +66,19 @@ class VerifierTest {
     }
 
     @Test
+    void detectsIgnoredExclusionAndIgnoredRemoval() throws Exception {
+        WorkloadSpec spec = WorkloadSpec.createZipf(1, 2, 100, 20).withPhases(Phase.createExclusions(0, 20, 2));
+        report = new SimulatedRun(spec).verifyRun(directory);
+        assertThat(report.goodShare()).as("%s", report.formatText()).isEqualTo(1);
+
+        var ignoringRun = new SimulatedRun(spec);
+        ignoringRun.appliesEdit = edit -> (edit.kind() == CampaignEdit.Kind.EXCLUDE) == (edit.campaignIndex() == 2);
+        report = ignoringRun.verifyRun(directory);
+        assertThat(report.getCheck(Name.ANSWERS).examples()).first().asString().contains("excludes the request", "w-phase0-c1");
+        assertThat(report.getCheck(Name.P5).examples()).anyMatch(example -> example.startsWith("w-phase0-c0"));
+    }
+
+    @Test
     void detectsIgnoredBudgetDecrease() throws Exception {
         run.appliesEdit = edit -> edit.kind() != CampaignEdit.Kind.LOWER_BUDGET;
         assertViolated(Name.P1, "w-phase1-c1 exceeded");

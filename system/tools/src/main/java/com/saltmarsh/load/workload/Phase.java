@@ -26,6 +26,8 @@ public record Phase(
         MOVING,
         /** As {@link #PARALLEL}, with floors from 1 to 20 times the campaigns' price. */
         FLOORS,
+        /** As {@link #PARALLEL}, while the campaigns exclude their requests for a time. */
+        EXCLUSIONS,
         /** Has no campaigns or requests of its own, and paces those under Zipf demand. See {@link PacingSampler}. */
         PACED,
         /** As {@link #PACED}, with a daily budget for each campaign and one midnight for all. */
@@ -76,6 +78,11 @@ public record Phase(
     /** A quarter of the campaigns each is raised after exhaustion, lowered, paused and resumed, or ended. */
     public static Phase createEdits(int startSecond, int endSecond, int campaignCount) {
         return new Phase(Kind.EDITS, startSecond, endSecond, 0, campaignCount, 0);
+    }
+
+    /** Each campaign excludes its requests' domain for a part of the phase. Half of them use a shared list for that. */
+    public static Phase createExclusions(int startSecond, int endSecond, int campaignCount) {
+        return new Phase(Kind.EXCLUSIONS, startSecond, endSecond, 0, campaignCount, 0);
     }
 
     /** All campaigns under Zipf demand are paced for the whole run. Short flights and midnights lie within the phase. */

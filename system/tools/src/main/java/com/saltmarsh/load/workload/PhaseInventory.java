@@ -1,5 +1,8 @@
 package com.saltmarsh.load.workload;
 
+import com.saltmarsh.campaign.ExclusionSet;
+import com.saltmarsh.campaign.ExclusionList;
+import com.saltmarsh.campaign.Exclusions;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.load.workload.AdPlacement.Deal;
@@ -22,6 +25,7 @@ final class PhaseInventory {
     final Phase phase;
     final List<Campaign> campaigns = new ArrayList<>();
     final List<AdPlacement> placements = new ArrayList<>();
+    final List<ExclusionList> lists = new ArrayList<>();
     final List<CampaignEdit> edits = new ArrayList<>();
 
     private final CampaignTraits traits;
@@ -45,6 +49,8 @@ final class PhaseInventory {
                 for (int count = 0; count < FLOORS_PER_CAMPAIGN; count++) {
                     addPlacement(dealId, Sampling.drawLogUniform(random, MIN_FLOOR_MICROS, MAX_FLOOR_MICROS) / 10 * 10);
                 }
+            } else if (phase.kind() == Phase.Kind.EXCLUSIONS) {
+                addPlacement(dealId, BACKFILL_PRICE_MICROS, "news." + CampaignEdit.formatParentDomain(id));
             } else if (index == 0 || phase.kind() != Phase.Kind.CASCADE) {
                 addPlacement(dealId, BACKFILL_PRICE_MICROS);
             }
@@ -57,6 +63,7 @@ final class PhaseInventory {
                             drawSmallBudgetMicros(random),
                             2 * BACKFILL_PRICE_MICROS + phase.campaignCount() - index);
                 case EDITS -> addEditedCampaign(id, dealId, index % 4, computeDemandMicros(spec));
+                case EXCLUSIONS -> addExcludingCampaign(id, dealId, index, 100 * computeDemandMicros(spec));
                 case MOVING -> addCampaign(id, dealId, drawSmallBudgetMicros(random), PRICE_MICROS);
                 case FLOORS ->
                     addCampaign(id, dealId, drawSmallBudgetMicros(random), MIN_FLOOR_MICROS, MAX_FLOOR_MICROS);
@@ -101,16 +108,34 @@ final class PhaseInventory {
         }
     }
 
+    /** The edits are spread over the phase, so that some race any fault in it. */
+    private void addExcludingCampaign(String id, String dealId, int index, long budgetMicros) {
+        addCampaign(id, dealId, budgetMicros, PRICE_MICROS);
+        if (index % 2 == 1) {
+            lists.add(new ExclusionList(id, ExclusionSet.Type.DOMAINS, List.of()));
+            Campaign campaign = campaigns.removeLast();
+            campaigns.add(campaign.withTargeting(
+                    campaign.targeting().withExclusions(new Exclusions(List.of(), List.of(), List.of(), List.of(id)))));
+        }
+        int elapsedPercent = 10 + 50 * index / phase.campaignCount();
+        addEdit(elapsedPercent, CampaignEdit.Kind.EXCLUDE, budgetMicros);
+        addEdit(elapsedPercent + 20, CampaignEdit.Kind.INCLUDE, budgetMicros);
+    }
+
     private void addEdit(int elapsedPercent, CampaignEdit.Kind kind, long budgetMicros) {
         long offsetMillis = phase.startSecond() * 1_000L + durationSeconds * 10L * elapsedPercent;
         edits.add(new CampaignEdit(offsetMillis, firstCampaignIndex + campaigns.size() - 1, kind, budgetMicros));
     }
 
     private void addPlacement(String dealId, long floorMicros) {
+        addPlacement(dealId, floorMicros, idPrefix + ".example");
+    }
+
+    private void addPlacement(String dealId, long floorMicros, String domain) {
         List<Deal> deals = List.of(new Deal(dealId, floorMicros), new Deal(formatBackfillId(), BACKFILL_PRICE_MICROS));
         placements.add(new AdPlacement(
                 firstPlacementIndex + placements.size(),
-                idPrefix + ".example",
+                domain,
                 false,
                 List.of(SIZE),
                 null,

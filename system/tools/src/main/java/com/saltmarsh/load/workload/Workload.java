@@ -1,5 +1,6 @@
 package com.saltmarsh.load.workload;
 
+import java.util.stream.Stream;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.ExclusionList;
 import com.saltmarsh.wire.WireWriter;
@@ -78,7 +79,7 @@ public final class Workload {
 
     /** Returns the shared lists that the campaigns exclude. */
     public List<ExclusionList> getLists() {
-        return FeatureSampler.createLists(spec, market);
+        return Stream.concat(FeatureSampler.createLists(spec, market).stream(), Arrays.stream(phases).flatMap(phase -> phase.lists.stream())).toList();
     }
 
     /** Returns an index into {@link #getCampaigns}, or -1 if no campaign has {@code campaignId}. */
