@@ -1,8 +1,7 @@
 package com.saltmarsh.load;
 
-import com.saltmarsh.campaign.ExclusionList;
-import org.jspecify.annotations.Nullable;
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.ExclusionList;
 import com.saltmarsh.load.BlockingHttpClient.Reply;
 import com.saltmarsh.load.record.EditResult;
 import com.saltmarsh.load.record.EditResult.Status;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a workload's edits when they are due, one at a time for each campaign, and records their results. */
 final class CampaignEditor {

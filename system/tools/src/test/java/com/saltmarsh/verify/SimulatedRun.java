@@ -1,6 +1,5 @@
 package com.saltmarsh.verify;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.saltmarsh.campaign.Campaign;
@@ -27,6 +26,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
@@ -194,7 +194,8 @@ final class SimulatedRun {
                 if (isRefused) {
                     refusedEditCount++;
                 } else if (appliesEdit.test(edit)) {
-                    Optional.ofNullable(edit.findEditedList(auction.campaigns[edit.campaignIndex()])).ifPresent(auction::putList);
+                    Optional.ofNullable(edit.findEditedList(auction.campaigns[edit.campaignIndex()]))
+                            .ifPresent(auction::putList);
                     auction.putCampaign(
                             edit.campaignIndex(),
                             edit.applyTo(auction.campaigns[edit.campaignIndex()], START_TIME.plus(endDelay)));

@@ -74,7 +74,10 @@ class VerifierTest {
         var ignoringRun = new SimulatedRun(spec);
         ignoringRun.appliesEdit = edit -> (edit.kind() == CampaignEdit.Kind.EXCLUDE) == (edit.campaignIndex() == 2);
         report = ignoringRun.verifyRun(directory);
-        assertThat(report.getCheck(Name.ANSWERS).examples()).first().asString().contains("excludes the request", "w-phase0-c1");
+        assertThat(report.getCheck(Name.ANSWERS).examples())
+                .first()
+                .asString()
+                .contains("excludes the request", "w-phase0-c1");
         assertThat(report.getCheck(Name.P5).examples()).anyMatch(example -> example.startsWith("w-phase0-c0"));
     }
 

@@ -1,12 +1,12 @@
 package com.saltmarsh.load.workload;
 
-import com.saltmarsh.campaign.ExclusionSet;
-import com.saltmarsh.campaign.ExclusionList;
-import com.saltmarsh.campaign.Exclusions;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.ExclusionList;
+import com.saltmarsh.campaign.ExclusionSet;
+import com.saltmarsh.campaign.Exclusions;
 import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change to one campaign, due {@code offsetMillis} after the start of the run.
@@ -40,7 +40,8 @@ public record CampaignEdit(long offsetMillis, int campaignIndex, Kind kind, long
                 findEditedList(campaign) != null
                         ? campaign
                         : campaign.withTargeting(campaign.targeting()
-                                .withExclusions(new Exclusions(listExcludedDomains(campaign), List.of(), List.of(), List.of())));
+                                .withExclusions(new Exclusions(
+                                        listExcludedDomains(campaign), List.of(), List.of(), List.of())));
         };
     }
 

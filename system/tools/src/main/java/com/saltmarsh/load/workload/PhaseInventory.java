@@ -1,9 +1,9 @@
 package com.saltmarsh.load.workload;
 
-import com.saltmarsh.campaign.ExclusionSet;
-import com.saltmarsh.campaign.ExclusionList;
-import com.saltmarsh.campaign.Exclusions;
 import com.saltmarsh.campaign.Campaign;
+import com.saltmarsh.campaign.ExclusionList;
+import com.saltmarsh.campaign.ExclusionSet;
+import com.saltmarsh.campaign.Exclusions;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.load.workload.AdPlacement.Deal;
 import com.saltmarsh.load.workload.AdPlacement.Size;

@@ -1,6 +1,5 @@
 package com.saltmarsh.load.workload;
 
-import java.util.stream.Stream;
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.ExclusionList;
 import com.saltmarsh.wire.WireWriter;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Seeded campaigns, requests, arrival times and edits, with no I/O or clock. A request is a pure function of its
@@ -79,7 +79,10 @@ public final class Workload {
 
     /** Returns the shared lists that the campaigns exclude. */
     public List<ExclusionList> getLists() {
-        return Stream.concat(FeatureSampler.createLists(spec, market).stream(), Arrays.stream(phases).flatMap(phase -> phase.lists.stream())).toList();
+        return Stream.concat(
+                        FeatureSampler.createLists(spec, market).stream(),
+                        Arrays.stream(phases).flatMap(phase -> phase.lists.stream()))
+                .toList();
     }
 
     /** Returns an index into {@link #getCampaigns}, or -1 if no campaign has {@code campaignId}. */
