@@ -313,6 +313,7 @@ public final class FaultSimulation {
         scheduler.scheduleEvery(Duration.ofSeconds(1), this::resolveDamagedLogs);
         scheduler.runUntil("no money is in doubt", PROGRESS_TIMEOUT, this::areAllLeasesOpen);
         scheduler.runUntil("every usable node is ready", PROGRESS_TIMEOUT, floorChecker::areUsableNodesReady);
+        scheduler.runUntil("each paced campaign bids on a new day", PROGRESS_TIMEOUT, workload.createPacingProgress());
         workload.limitBudgets();
         scheduler.scheduleEvery(Duration.ofSeconds(1), workload::limitBudgets);
         workload.setMeanInterval(Duration.ofMillis(5));

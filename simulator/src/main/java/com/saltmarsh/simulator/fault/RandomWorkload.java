@@ -2,6 +2,7 @@ package com.saltmarsh.simulator.fault;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Pacing;
+import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.model.NodeInfo.Role;
@@ -10,7 +11,9 @@ import com.saltmarsh.simulator.cluster.SimulatedCluster;
 import com.saltmarsh.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +144,32 @@ final class RandomWorkload {
 
     private static Campaign activateUntil(Campaign campaign, @Nullable Instant endTime) {
         return campaign.withStatus(Campaign.Status.ACTIVE).withFlight(null, endTime);
+    }
+
+    /**
+     * Returns a condition that holds once every zone has started another day, and each paced campaign has then spent a part of
+     * its released money, or has none. No edit may help, because it would restart the schedule.
+     */
+    BooleanSupplier createPacingProgress() {
+        long startMillis = cluster.getLedger().getTimeMillis();
+        Accounts accounts = campaigns.getAccounts();
+        List<Long> spentMicros = new ArrayList<>();
+        return () -> {
+            if (accounts.getSchedules().getZoneDays().stream().anyMatch(day -> day.startMillis() <= startMillis)) {
+                return false;
+            }
+            while (spentMicros.size() < campaigns.size()) {
+                spentMicros.add(getSpentMicros(spentMicros.size()));
+            }
+            return IntStream.range(0, campaigns.size())
+                    .allMatch(index -> !accounts.isPaced(index)
+                            || getSpentMicros(index) > spentMicros.get(index)
+                            || !campaigns
+                                    .getPricing(index)
+                                    .isActiveAt(cluster.getLedger().getTimeMillis())
+                            || accounts.getReleasedUnspentMicros(index)
+                                    < campaigns.getPricing(index).maxPriceMicros());
+        };
     }
 
     boolean areBudgetsSpent() {

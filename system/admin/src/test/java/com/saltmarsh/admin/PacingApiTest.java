@@ -119,7 +119,7 @@ class PacingApiTest extends AdminApiFixture {
     private void startDay(String zone) {
         Calendar.Day day = Calendar.SYSTEM.findDay(zone, wallet.epochMillis);
         wallet.applyCommand(
-                new LeaderCommand.StartDays(List.of(new ZoneDay(zone, day.startMillis(), day.endMillis(), 0))));
+                new LeaderCommand.StartDays(List.of(new ZoneDay(zone, day.startMillis(), day.endMillis(), 0)), 10_000));
     }
 
     private List<String> listReasons(String campaignId) {

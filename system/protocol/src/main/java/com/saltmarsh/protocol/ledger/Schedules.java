@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.Accounts.Field;
 import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.PagedList;
@@ -20,15 +21,24 @@ import java.util.function.IntConsumer;
 public final class Schedules {
     /** The stored state. {@code timeMillis} is the committed ledger time. */
     public record Snapshot(
-            List<Schedule> schedules, List<ZoneDay> zoneDays, SpendBaselines baselines, long timeMillis) {
-        static final Snapshot EMPTY = new Snapshot(List.of(), List.of(), SpendBaselines.EMPTY, 0);
+            List<Schedule> schedules,
+            List<ZoneDay> zoneDays,
+            SpendBaselines baselines,
+            long timeMillis,
+            long leaseTtlMillis) {
+        static final Snapshot EMPTY = new Snapshot(
+                List.of(),
+                List.of(),
+                SpendBaselines.EMPTY,
+                0,
+                Timeouts.DEFAULT.leaseTtl().toMillis());
     }
 
     /**
      * Money that recovery charges can pay for a later bid: the gateway dates an offer in flight, and a cell that is cut off bids
-     * until its lease expires. Such a bid follows the charge by less than this.
+     * until its lease expires. Such a bid follows the charge by less than this many lease TTLs, whatever the clocks' slews.
      */
-    static final long RECOVERY_HORIZON_MILLIS = 60_000;
+    private static final int RECOVERY_HORIZON_TTL_COUNT = 2;
 
     private final Accounts accounts;
 
@@ -40,6 +50,9 @@ public final class Schedules {
     private SpendBaselines baselines;
     private long timeMillis;
 
+    /** The leader's setting at the latest start of a day. */
+    private long leaseTtlMillis;
+
     /** No receipt of the charges in progress is later. */
     private long chargeMillis;
 
@@ -50,10 +63,11 @@ public final class Schedules {
         zoneDays.forEach(day -> zoneIndexes.put(day.zoneName(), zoneIndexes.size()));
         baselines = snapshot.baselines();
         timeMillis = snapshot.timeMillis();
+        leaseTtlMillis = snapshot.leaseTtlMillis();
     }
 
     Snapshot captureSnapshot() {
-        return new Snapshot(PagedList.copyOf(schedules), List.copyOf(zoneDays), baselines, timeMillis);
+        return new Snapshot(PagedList.copyOf(schedules), List.copyOf(zoneDays), baselines, timeMillis, leaseTtlMillis);
     }
 
     /** Returns the latest day of every zone that a schedule has ever had. */
@@ -179,13 +193,14 @@ public final class Schedules {
     }
 
     /**
-     * Starts each of {@code days} that follows its zone's latest day.
+     * Starts each day of {@code command} that follows its zone's latest day.
      *
      * @param minReceiptMillis money that is promised from now on pays for no receipt before this time
      */
-    void startDays(List<ZoneDay> days, long minReceiptMillis, IntConsumer changeListener) {
+    void startDays(LeaderCommand.StartDays command, long minReceiptMillis, IntConsumer changeListener) {
+        leaseTtlMillis = command.leaseTtlMillis();
         boolean hasFirstDay = false;
-        for (ZoneDay day : days) {
+        for (ZoneDay day : command.days()) {
             Integer zoneIndex = zoneIndexes.get(day.zoneName());
             if (zoneIndex != null
                     && day.startMillis() >= zoneDays.get(zoneIndex).endMillis()
@@ -214,7 +229,8 @@ public final class Schedules {
     /** Precedes a charge that recovery makes for an offer of {@code offerMillis}, or for unknown offers if that is 0. */
     void startRecoveryCharges(long offerMillis, int campaignCount) {
         if (timeMillis != 0) {
-            startCharges(Math.max(timeMillis, offerMillis) + RECOVERY_HORIZON_MILLIS, campaignCount);
+            startCharges(
+                    Math.max(timeMillis, offerMillis) + RECOVERY_HORIZON_TTL_COUNT * leaseTtlMillis, campaignCount);
         }
     }
 
@@ -257,13 +273,17 @@ public final class Schedules {
         }
         Schedule schedule = getSchedule(campaignIndex);
         ZoneDay zoneDay = getZoneDay(schedule);
+        long spentMicros = getSpentMicros(campaignIndex);
+        if (ceilingMicros - spentMicros > schedule.terms().dailyBudgetMicros()) {
+            return Long.MAX_VALUE; // Nothing carries over, so no day releases that much.
+        }
         if (ceilingMicros > schedule.getDailyLimitMicros(zoneDay, timeMillis)) {
             return timeMillis < zoneDay.startMillis()
                     ? zoneDay.startMillis()
                     : schedule.day().getNextStartMillis(zoneDay);
         }
         EvenRelease even = schedule.even();
-        return ceilingMicros > even.getCapMicros(getSpentMicros(campaignIndex) + getInDoubtMicros(campaignIndex))
+        return ceilingMicros > even.getCapMicros(spentMicros + getInDoubtMicros(campaignIndex))
                 ? Long.MAX_VALUE
                 : even.findLineMillis(ceilingMicros);
     }

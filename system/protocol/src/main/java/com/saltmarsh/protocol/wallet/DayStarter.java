@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.wallet;
 
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.ZoneDay;
@@ -11,9 +12,11 @@ final class DayStarter {
     private final Ledger ledger;
     private final CommandPipeline pipeline;
     private final Calendar calendar;
+    private final long leaseTtlMillis;
     private boolean isUncommitted;
 
-    DayStarter(Ledger ledger, CommandPipeline pipeline, Calendar calendar) {
+    DayStarter(Ledger ledger, CommandPipeline pipeline, Calendar calendar, Timeouts timeouts) {
+        leaseTtlMillis = timeouts.leaseTtl().toMillis();
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.calendar = calendar;
@@ -34,7 +37,7 @@ final class DayStarter {
         }
         if (!days.isEmpty()) {
             isUncommitted = true;
-            pipeline.appendCommand(new LeaderCommand.StartDays(days), _ -> isUncommitted = false);
+            pipeline.appendCommand(new LeaderCommand.StartDays(days, leaseTtlMillis), _ -> isUncommitted = false);
         }
     }
 

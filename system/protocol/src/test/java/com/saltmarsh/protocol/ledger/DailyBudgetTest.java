@@ -94,6 +94,20 @@ class DailyBudgetTest {
     }
 
     @Test
+    void spendThatAPoolPaysCountsAgainstTheDayOfItsReceipts() {
+        setDailyBudget(DAILY);
+        fixture.applyCommand(new LeaderCommand.SetStandingSlices(
+                ScheduleFixture.createAmounts(2 * PRICE), new Amounts(), ScheduleFixture.createAmounts(6 * PRICE)));
+        fixture.advanceTo(MIDNIGHT + DAY - 10);
+        cell.reportSpend(PRICE, MIDNIGHT + DAY);
+        fixture.advanceTo(MIDNIGHT + DAY + HOUR);
+        cell.reportSpend(2 * PRICE, MIDNIGHT + DAY + HOUR);
+
+        assertThat(cell.getHeldMicros()).isEqualTo(2 * PRICE);
+        assertThat(fixture.getStatus().todaySpentMicros()).isEqualTo(3 * PRICE);
+    }
+
+    @Test
     void spendThatIsPresumedJustBeforeMidnightCountsAgainstBothDays() {
         setDailyBudget(DAILY);
         Cell lostCell = fixture.openCell();
@@ -223,6 +237,7 @@ class DailyBudgetTest {
         fixture.advanceTo(MIDNIGHT + 2 * DAY);
 
         assertThat(fixture.getAccounts().getAvailableMicros(0)).isEqualTo(PRICE - 1);
+        assertThat(fixture.getAccounts().getReleaseMillis(0, PRICE)).isEqualTo(Long.MAX_VALUE);
         assertThat(fixture.getStatus().limit()).isEqualTo(PacingStatus.Limit.DAILY_BUDGET_REACHED);
     }
 

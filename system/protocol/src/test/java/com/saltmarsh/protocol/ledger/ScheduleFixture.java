@@ -132,7 +132,7 @@ final class ScheduleFixture {
                     0,
                     List.of(),
                     List.of(),
-                    0,
+                    /* adoptableCount= */ 1,
                     receiptMillis);
             if (applyCommand(new LeaderCommand.ApplyReport(report, createAmounts(refillMicros)))
                     instanceof CommandResult.Refused refused) {
@@ -200,7 +200,7 @@ final class ScheduleFixture {
             Calendar.Day day = Calendar.SYSTEM.findDay(previous.zoneName(), ledger.getTimeMillis());
             days.add(new ZoneDay(previous.zoneName(), day.startMillis(), day.endMillis(), 0));
         }
-        applyCommand(new LeaderCommand.StartDays(days));
+        applyCommand(new LeaderCommand.StartDays(days, 10_000));
     }
 
     void lowerCeiling() {

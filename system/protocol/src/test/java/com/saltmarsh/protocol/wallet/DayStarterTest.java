@@ -6,6 +6,7 @@ import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Pacing;
 import com.saltmarsh.campaign.Targeting;
 import com.saltmarsh.protocol.ManualClock;
+import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.ledger.AdminCommand;
 import com.saltmarsh.protocol.ledger.AdminCommand.CampaignChange;
 import com.saltmarsh.protocol.ledger.Command;
@@ -71,7 +72,7 @@ class DayStarterTest {
         applyCommand(new LeaderCommand.AdvanceTime(
                 new LedgerTime(0, Instant.parse(time).toEpochMilli())));
         var pipeline = new CommandPipeline(1, (_, command) -> applyCommand(command), new ManualClock());
-        new DayStarter(ledger, pipeline, calendar).startDueDays();
+        new DayStarter(ledger, pipeline, calendar, Timeouts.DEFAULT).startDueDays();
         ZoneDay day =
                 ledger.getCampaigns().getAccounts().getSchedules().getZoneDays().getFirst();
         return List.of(
