@@ -6,7 +6,6 @@ import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.EventListener.Event;
 import com.saltmarsh.protocol.ProtocolNode;
-import com.saltmarsh.protocol.ReplicaProber;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.WalletLink;
@@ -51,12 +50,6 @@ public final class Bidder implements ProtocolNode {
     /** Each wake-up costs more than a request, so a bidder with no recovery pending skips ticks. */
     private static final long SERVING_TICK_INTERVAL_NANOS = Timeouts.HEARTBEAT_NANOS / 2;
 
-    /** Longer than an election, which the probes of thousands of bidders would delay. */
-    private static final Duration PROBE_DELAY = Duration.ofMillis(500);
-
-    /** Short enough for a transfer of the leadership to precede the end of this bidder's stream. */
-    private static final Duration PING_TIMEOUT = Duration.ofMillis(250);
-
     private final NodeInfo node;
     private final Timeouts timeouts;
     private final Clock clock;
@@ -67,7 +60,7 @@ public final class Bidder implements ProtocolNode {
     private final EventListener listener;
     private final Ticker ticker;
     private final CatalogFollower catalog;
-    private final ReplicaProber prober;
+    private final LeaderMonitor leaderMonitor;
     private final WalletLink wallet = new WalletLink();
     private final Map<Long, RetainedOffers> endedStreams = new TreeMap<>();
 
@@ -85,7 +78,6 @@ public final class Bidder implements ProtocolNode {
     private long batchMillis;
 
     private long lastStatusNanos;
-    private long lastConnectedNanos;
     private long drainStartNanos;
     private boolean isSteady;
     private boolean draining;
@@ -122,7 +114,7 @@ public final class Bidder implements ProtocolNode {
         this.dialer = dialer;
         this.listener = listener;
         this.ticker = new Ticker(clock, Ticker.IDLE_INTERVAL_NANOS);
-        this.prober = new ReplicaProber(node, clock);
+        this.leaderMonitor = new LeaderMonitor(node, clock, ticker, wallet);
         this.witness = new Witness(dialer, ticker);
         this.unreachableLeases = new UnreachableLeases(ticker);
         this.catalog = new CatalogFollower(this::putCampaign);
@@ -169,11 +161,7 @@ public final class Bidder implements ProtocolNode {
             } else if (wallet.tryFollow(connection, announcement)) {
                 sendStatus();
             }
-        } else if (message instanceof Message.ReplicaList) {
-            prober.addReplica(connection);
-        } else if (message instanceof Message.ProbeReply) {
-            prober.onProbeReply(connection);
-        } else if (wallet.isLeader(connection)) {
+        } else if (!leaderMonitor.tryAcceptMessage(connection, message) && wallet.isLeader(connection)) {
             onLeaderMessage(message);
         }
     }
@@ -271,7 +259,7 @@ public final class Bidder implements ProtocolNode {
     @Override
     public void onClosed(Connection connection) {
         wallet.onClosed(connection);
-        prober.onClosed(connection);
+        leaderMonitor.onClosed(connection);
         witness.onClosed(connection);
         if (stream != null && connection.equals(stream.connection)) {
             endStream(stream, "the connection closed");
@@ -305,7 +293,7 @@ public final class Bidder implements ProtocolNode {
         boolean isIdle = isSteady
                 && stream.retainedOffers.size() == 0
                 && !stream.isSilent(HEARTBEAT_INTERVAL)
-                && wallet.isLeaderReachable(PING_TIMEOUT);
+                && leaderMonitor.isLeaderReachable();
         return isIdle ? Ticker.IDLE_INTERVAL_NANOS : SERVING_TICK_INTERVAL_NANOS;
     }
 
@@ -324,16 +312,7 @@ public final class Bidder implements ProtocolNode {
                 unreachableLeases.onServing(stream.assignment.leaseId());
             }
         }
-        if (wallet.isConnected()) {
-            lastConnectedNanos = ticker.getRunningNanos();
-        }
-        boolean isLeaderSilent = wallet.isConnected()
-                ? !wallet.isLeaderReachable(PING_TIMEOUT)
-                : ticker.hasElapsed(lastConnectedNanos, PROBE_DELAY);
-        if (!isLeaderSilent || draining || warmingUp) {
-            prober.endSilence();
-        }
-        prober.sendProbesIfDue();
+        leaderMonitor.onTick(/* needsLeader= */ !draining && !warmingUp);
         // Without ended streams, a status only has to arrive within the wallet's timeout.
         long intervalNanos = endedStreams.isEmpty() && !witness.hasEndedCopies()
                 ? timeouts.streamTimeout().toNanos() / 2

@@ -129,7 +129,21 @@ final class ActiveLease {
         }
     }
 
-    /** The gateway must have an embedded bidder. */
+    CellStatus getStatus() {
+        return new CellStatus(
+                id,
+                router.countRoutableStreams() - (getEmbeddedState() == EmbeddedState.SERVING ? 1 : 0),
+                witnessTable.countDegradedStreams(),
+                router.countBlockedStreams(),
+                router.countStreamsLackingPricer(),
+                admission.computeRequiredBidderCount(),
+                pipeline.getInFlightCount(),
+                catalog.getVersion(),
+                reporter.getReportAgeNanos(),
+                Math.max(0, log.getSyncedPosition() - log.getBackedUpPosition()));
+    }
+
+    /** Returns {@link EmbeddedState#STARTING} also if the gateway has no embedded bidder. */
     EmbeddedState getEmbeddedState() {
         if (router.hasPricer()) {
             return EmbeddedState.OFF;

@@ -6,7 +6,6 @@ import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.EventListener.Event;
 import com.saltmarsh.protocol.ProtocolNode;
-import com.saltmarsh.protocol.ReplicaProber;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.bidder.Matcher;
@@ -27,7 +26,6 @@ import com.saltmarsh.protocol.message.CellMessage.SampleRequest;
 import com.saltmarsh.protocol.message.CellMessage.WithdrawalReply;
 import com.saltmarsh.protocol.message.DelegateMessage;
 import com.saltmarsh.protocol.message.Message;
-import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.Message.LeaderAnnouncement;
 import com.saltmarsh.protocol.message.StreamMessage.StreamHello;
 import com.saltmarsh.protocol.model.Catalog;
@@ -35,9 +33,7 @@ import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NoBidReason;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -50,13 +46,10 @@ public final class Cell implements ProtocolNode {
     private final WalletLink link = new WalletLink();
     private final Catalog catalog = new Catalog();
     private final CatalogFollower catalogFollower = new CatalogFollower(this::putCampaign);
-    private final CatalogDownload catalogDownload;
-    private final Map<Connection, Long> delegationIds = new LinkedHashMap<>();
+    private final ReplicaConnections replicas;
     private final RequestSampler sampler;
     private final LogReporter logReporter;
     private final Withdrawal withdrawal;
-    private final ReplicaProber prober;
-    private final ReplicaLatencies replicaLatencies;
     private final @Nullable EmbeddedBidder embeddedBidder;
     private @Nullable ActiveLease lease;
     private volatile @Nullable RankingPermit rankingPermit;
@@ -84,14 +77,11 @@ public final class Cell implements ProtocolNode {
         this.clock = clock;
         this.receiptLog = receiptLog;
         this.listener = listener;
-        this.catalogDownload = new CatalogDownload(
-                catalogFollower, link, clock, config.terms().gateway().incarnation());
+        this.replicas = new ReplicaConnections(config, clock, link, catalogFollower);
         this.sampler = new RequestSampler(clock.getNanos());
         this.withdrawal =
                 new Withdrawal(clock, link, () -> lease != null && !warmingUp && lease.isServing() && !lease.isReady());
         this.logReporter = new LogReporter(receiptLog, link);
-        this.prober = new ReplicaProber(config.terms().gateway(), clock);
-        this.replicaLatencies = new ReplicaLatencies(clock, link, config.deadline());
         this.embeddedBidder =
                 embeddedMatcher == null ? null : new EmbeddedBidder(this, config, clock, embeddedMatcher, listener);
     }
@@ -118,28 +108,16 @@ public final class Cell implements ProtocolNode {
         if (embeddedBidder != null && embeddedBidder.tryAcceptMessage(connection, message)) {
             return;
         }
-        if (link.isLeader(connection)) {
-            prober.onLeaderMessage(message);
+        if (replicas.tryAcceptMessage(connection, message)) {
+            return;
         }
         if (message instanceof LeaderAnnouncement announcement) {
             onAnnouncement(connection, announcement);
-        } else if (message instanceof Message.ReplicaList replicas) {
-            prober.addReplica(connection);
-            replicaLatencies.addReplica(connection);
-            catalogDownload.putReplica(connection, replicas.restoreId());
-        } else if (message instanceof CatalogDelta delta) {
-            catalogDownload.onDelta(connection, delta);
-        } else if (message instanceof Message.LatencyReply reply) {
-            replicaLatencies.onReply(connection, reply);
-        } else if (message instanceof DelegateMessage.DelegateAnnouncement(long delegationId)) {
-            delegationIds.put(connection, delegationId);
         } else if (message instanceof DelegateMessage.DelegatedReply delegated) {
             ActiveLease current = findLease(delegated.reply().leaseId());
             if (current != null) {
                 current.pipeline.onGrantReply(current.route.acceptReply(delegated));
             }
-        } else if (message instanceof Message.ProbeReply) {
-            prober.onProbeReply(connection);
         } else if (message instanceof SampleRequest request) {
             connection.send(new SampleReply(request.sampleId(), sampler.listBodies(clock.getNanos())));
         } else if (link.isLeader(connection)) {
@@ -175,7 +153,7 @@ public final class Cell implements ProtocolNode {
         }
         isLeaseRequested = false;
         sendHello();
-        catalogDownload.requestFromLeader();
+        replicas.catalogDownload.requestFromLeader();
     }
 
     private void sendHello() {
@@ -210,7 +188,7 @@ public final class Cell implements ProtocolNode {
                             config,
                             clock,
                             link,
-                            new GrantRoute(link, delegationIds, catalog),
+                            new GrantRoute(link, replicas.delegationIds, catalog),
                             catalog,
                             receiptLog,
                             listener,
@@ -261,10 +239,7 @@ public final class Cell implements ProtocolNode {
     @Override
     public void onClosed(Connection connection) {
         link.onClosed(connection);
-        prober.onClosed(connection);
-        delegationIds.remove(connection);
-        catalogDownload.onClosed(connection);
-        replicaLatencies.onClosed(connection);
+        replicas.onClosed(connection);
         if (embeddedBidder != null) {
             embeddedBidder.onClosed(connection);
         }
@@ -275,12 +250,7 @@ public final class Cell implements ProtocolNode {
 
     @Override
     public long poll() {
-        if (!stopped && !draining) {
-            prober.sendProbesIfDue();
-
-            replicaLatencies.sendProbesIfDue();
-        }
-        catalogDownload.repeatRequestIfDue();
+        replicas.sendRequestsIfDue(/* needsLeader= */ !stopped && !draining);
         withdrawal.sendRequestIfDue();
         if (awaitingDisk && !receiptLog.hasFailed()) {
             awaitingDisk = false;
@@ -399,17 +369,7 @@ public final class Cell implements ProtocolNode {
         if (lease == null) {
             return new CellStatus(0, 0, 0, 0, 0, BidderDemand.MIN_BIDDER_COUNT, 0, catalog.getVersion(), 0, 0);
         }
-        return new CellStatus(
-                lease.id,
-                lease.router.countRoutableStreams() - (getEmbeddedState() == EmbeddedState.SERVING ? 1 : 0),
-                lease.witnessTable.countDegradedStreams(),
-                lease.router.countBlockedStreams(),
-                lease.router.countStreamsLackingPricer(),
-                lease.admission.computeRequiredBidderCount(),
-                lease.pipeline.getInFlightCount(),
-                catalog.getVersion(),
-                lease.reporter.getReportAgeNanos(),
-                Math.max(0, lease.log.getSyncedPosition() - lease.log.getBackedUpPosition()));
+        return lease.getStatus();
     }
 
     private void putCampaign(CatalogEntry change) {
