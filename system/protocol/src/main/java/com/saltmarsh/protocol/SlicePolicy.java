@@ -20,12 +20,15 @@ public final class SlicePolicy {
 
     /** One price to bid with, and one for the time until its refill. */
     private static final int MIN_CELL_STANDING_PRICES = 2;
-    /** With up to {@link #FULL_SHARE_CELL_COUNT} cells. It leaves two stalled cells of that many under P5's 5%. */
-    private static final double MIN_WALLET_SHARE = 0.25;
+    /**
+     * The wallet's part is at least this many equal shares of a remainder. With 32 cells that leaves two stalled ones under
+     * P5's 5%. Fewer cells each hold more, so a slow one needs longer to spend its slice.
+     */
+    private static final double MIN_WALLET_CELL_SHARES = 8;
 
-    private static final int FULL_SHARE_CELL_COUNT = 32;
-    /** A larger part would turn most bids of the smallest budgets into grants. */
-    private static final double MAX_IMBALANCE_SHARE = 0.4;
+    /** A larger part would turn most bids of a small budget into grants. */
+    private static final double MAX_WALLET_SHARE = 0.4;
+
     /** These two are a linear fit of the inverse of the normal loss function. */
     private static final double IMBALANCE_FACTOR = 1.3;
 
@@ -96,8 +99,8 @@ public final class SlicePolicy {
     public static long computeWalletPart(long remaining, long tolerated, int cellCount, long price) {
         double available = Math.max(0, remaining);
         double imbalance = IMBALANCE_FACTOR * Math.sqrt(available * cellCount * price) - TOLERANCE_FACTOR * tolerated;
-        double minShare = MIN_WALLET_SHARE * FULL_SHARE_CELL_COUNT / Math.max(FULL_SHARE_CELL_COUNT, cellCount);
-        return (long) Math.clamp(imbalance, available * minShare, available * MAX_IMBALANCE_SHARE);
+        double minShare = Math.min(MAX_WALLET_SHARE, MIN_WALLET_CELL_SHARES / Math.max(1, cellCount));
+        return (long) Math.clamp(imbalance, available * minShare, available * MAX_WALLET_SHARE);
     }
 
     /**

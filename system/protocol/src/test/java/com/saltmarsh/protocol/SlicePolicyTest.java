@@ -12,7 +12,7 @@ class SlicePolicyTest {
     private static final long PRICE = 1000;
 
     @ParameterizedTest
-    @CsvSource({"8000, 32, 2000", "8000, 128, 500", "2000, 128, 407", "200, 128, 80"})
+    @CsvSource({"8000, 8, 3200", "8000, 32, 2000", "8000, 128, 500", "2000, 128, 407", "200, 128, 80"})
     void keepsLessOfALargeBudgetAndMoreOfASmallOneForManyCells(long prices, int cellCount, long expectedPrices) {
         long budget = prices * PRICE;
 
@@ -23,7 +23,7 @@ class SlicePolicyTest {
 
     @ParameterizedTest
     @CsvSource({
-        "1000, 0, 0, 750",
+        "1000, 0, 0, 600",
         "1000, 100, 0, 400",
         "1000, 200, 0, 0",
         "1000, 200, 0.5, 500",
@@ -37,9 +37,12 @@ class SlicePolicyTest {
         assertThat(SlicePolicy.computeCap(
                         remainingPrices * PRICE,
                         0,
-                        Math.max(
-                                SlicePolicy.computeWalletPart(remainingPrices * PRICE, 0, 2, PRICE),
-                                SlicePolicy.computeGrantReserve(grantDemandPrices * PRICE, 2)),
+                        SlicePolicy.computeReserve(
+                                remainingPrices * PRICE,
+                                0,
+                                SlicePolicy.computeGrantReserve(grantDemandPrices * PRICE, 2),
+                                2,
+                                PRICE),
                         lateShare,
                         PRICE,
                         PRICE))
