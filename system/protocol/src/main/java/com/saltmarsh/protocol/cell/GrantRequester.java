@@ -39,6 +39,12 @@ final class GrantRequester {
     /** While the gateway's own batches follow each other this closely, a bidder's request would only hold the next one back. */
     private static final long BURST_GAP_NANOS = 10_000_000;
 
+    /** A round trip above this share of the deadline indicates a queue at the wallet, which early batches would lengthen. */
+    private static final double MAX_IDLE_ROUND_TRIP_SHARE = 0.3;
+
+    /** An answer that takes this share of the deadline is overdue. */
+    private static final double OVERDUE_SHARE = 0.33;
+
     private final long leaseId;
     private final OfferFunder funder;
     private final CandidateSelector selector;
@@ -61,6 +67,12 @@ final class GrantRequester {
     private long deferredSendNanos;
 
     private long lastSendNanos;
+
+    /** The moving average of the time from the gateway's request to its answer. */
+    private long roundTripNanos;
+
+    /** The time before its cutoff at which an offer last had to take its fallback. */
+    private long fallbackMarginNanos;
 
     GrantRequester(
             long leaseId,
@@ -180,10 +192,12 @@ final class GrantRequester {
         long newestWaitNanos = matcher.getNewestWaitNanos(nowNanos);
         boolean isDeferred = newestWaitNanos >= nowNanos - deferredSendNanos;
         long holdNanos = isDeferred ? Math.min(maxHoldNanos, DEFERRED_HOLD_NANOS) : maxHoldNanos;
+        long slackNanos = Long.MAX_VALUE;
         for (AwaitedGrant awaited : unsent) {
             holdNanos = Math.min(holdNanos, awaited.request.getTimeoutNanos() / 2);
+            slackNanos = Math.min(slackNanos, computeSlackNanos(awaited, nowNanos));
         }
-        long delayNanos = Math.max(holdNanos - newestWaitNanos, pacer.getDelayNanos(nowNanos));
+        long delayNanos = Math.max(Math.min(holdNanos - newestWaitNanos, slackNanos), pacer.getDelayNanos(nowNanos));
         if (delayNanos > 0) {
             return delayNanos;
         }
@@ -203,6 +217,21 @@ final class GrantRequester {
         unsent.clear();
         route.sendBatch(new GrantBatch(leaseId, deadlineNanos, requests));
         return Long.MAX_VALUE;
+    }
+
+    /**
+     * Returns how long a request can stay unsent, and still be answered before its fallback. An offer from a pricer or a
+     * standalone bidder has little of that time. Returns {@link Long#MAX_VALUE} if an early batch would not help.
+     */
+    private long computeSlackNanos(AwaitedGrant awaited, long nowNanos) {
+        long slackNanos = computeFallbackDelayNanos(awaited, nowNanos) - roundTripNanos;
+        return roundTripNanos < deadlineNanos * MAX_IDLE_ROUND_TRIP_SHARE && slackNanos > -roundTripNanos / 4
+                ? slackNanos - roundTripNanos / 8
+                : Long.MAX_VALUE;
+    }
+
+    private long computeFallbackDelayNanos(AwaitedGrant awaited, long nowNanos) {
+        return awaited.request.cutoffNanos - nowNanos - Math.min(fallbackMarginNanos, awaited.getMaxStoreNanos());
     }
 
     private void onTimedOut(AwaitedGrant awaited) {
@@ -244,6 +273,10 @@ final class GrantRequester {
 
     private void onAnswer(OfferId offerId, @Nullable Grant grant, Consumer<PendingRequest> continuation) {
         AwaitedGrant awaited = matcher.matchAnswer(offerId, grant, clock.getNanos());
+        if (awaited != null && !awaited.isFromBidder) {
+            long sampleNanos = Math.min(deadlineNanos, clock.getNanos() - awaited.sendNanos);
+            roundTripNanos += roundTripNanos == 0 ? sampleNanos : (sampleNanos - roundTripNanos) / 16;
+        }
         if (awaited != null) {
             applyAnswer(awaited, grant, continuation);
         }
@@ -289,10 +322,12 @@ final class GrantRequester {
      * <p>An offer keeps time to store a runner-up's receipt, within a quarter of the request's timeout.
      */
     long fundOverdueOffers(long nowNanos, long averageStoreNanos, Consumer<PendingRequest> continuation) {
-        // A runner-up's receipt waits for up to two syncs. In a burst, a slow one would time out many requests at once.
+        // A runner-up's receipt waits for up to two syncs. If a burst's grants are overdue, a slow one would time out many
+        // requests at once. While they are not, the earlier fallback would only discard grants that are about to arrive.
         // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
-        long storeNanos = Math.max(
-                Math.max((hasGrantBurst() ? 3 : 2) * averageStoreNanos, deadlineNanos - LONG_DEADLINE_NANOS),
+        boolean isBurstOverdue = hasGrantBurst() && matcher.getOldestWaitNanos(nowNanos) >= deadlineNanos * OVERDUE_SHARE;
+        fallbackMarginNanos = Math.max(
+                Math.max((isBurstOverdue ? 3 : 2) * averageStoreNanos, deadlineNanos - LONG_DEADLINE_NANOS),
                 deadlineNanos / 20);
         for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
             AwaitedGrant awaited = fallbackQueue.element();
@@ -300,7 +335,7 @@ final class GrantRequester {
             if (awaited.isObsolete()) {
                 continue;
             }
-            long delayNanos = awaited.request.cutoffNanos - nowNanos - Math.min(storeNanos, awaited.getMaxStoreNanos());
+            long delayNanos = computeFallbackDelayNanos(awaited, nowNanos);
             if (delayNanos > 0) {
                 return delayNanos;
             }
