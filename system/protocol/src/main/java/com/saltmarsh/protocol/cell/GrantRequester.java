@@ -322,10 +322,13 @@ final class GrantRequester {
      * <p>An offer keeps time to store a runner-up's receipt, within a quarter of the request's timeout.
      */
     long fundOverdueOffers(long nowNanos, long averageStoreNanos, Consumer<PendingRequest> continuation) {
-        // A runner-up's receipt waits for up to two syncs. If a burst's grants are overdue, a slow one would time out many
-        // requests at once. While they are not, the earlier fallback would only discard grants that are about to arrive.
+        // A runner-up's receipt waits for up to two syncs. If a burst's grants are overdue, a slow one would time out
+        // many
+        // requests at once. While they are not, the earlier fallback would only discard grants that are about to
+        // arrive.
         // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
-        boolean isBurstOverdue = hasGrantBurst() && matcher.getOldestWaitNanos(nowNanos) >= deadlineNanos * OVERDUE_SHARE;
+        boolean isBurstOverdue =
+                hasGrantBurst() && matcher.getOldestWaitNanos(nowNanos) >= deadlineNanos * OVERDUE_SHARE;
         fallbackMarginNanos = Math.max(
                 Math.max((isBurstOverdue ? 3 : 2) * averageStoreNanos, deadlineNanos - LONG_DEADLINE_NANOS),
                 deadlineNanos / 20);

@@ -19,6 +19,7 @@ import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +35,10 @@ final class GrantDelegate {
     private final Clock clock;
     private final WalletLink link = new WalletLink();
     private final Set<Connection> gateways = new LinkedHashSet<>();
+
+    /** The connections that were sent grants of the present delegation. */
+    private final Set<Connection> grantedGateways = new HashSet<>();
+
     private final List<GrantBatch> forwardedBatches = new ArrayList<>();
     private long delegationId;
     private LongColumn share = new LongColumn();
@@ -89,6 +94,7 @@ final class GrantDelegate {
             share = new LongColumn();
             report = createReport();
             forwardedBatches.clear();
+            grantedGateways.clear();
             gateways.forEach(gateway -> gateway.send(new DelegateAnnouncement(id)));
         }
     }
@@ -121,6 +127,7 @@ final class GrantDelegate {
             grants.add(grant);
         }
         if (!grants.isEmpty()) {
+            grantedGateways.add(gateway);
             gateway.send(new DelegatedReply(delegationId, new GrantReply(batch.leaseId(), grants, List.of())));
         }
         if (!forwarded.isEmpty()) {
@@ -143,12 +150,13 @@ final class GrantDelegate {
     /** Only the end of the delegation frees the grants that a gateway's connection has lost. */
     void onClosed(Connection connection) {
         Connection leader = link.getLeader();
-        if (leader != null && (link.isLeader(connection) || (gateways.contains(connection) && delegationId != 0))) {
+        if (leader != null && (link.isLeader(connection) || grantedGateways.contains(connection))) {
             leader.close();
             link.onClosed(leader);
             startDelegation(0);
         }
         gateways.remove(connection);
+        grantedGateways.remove(connection);
     }
 
     /** Returns the delay until the next report is due. */
