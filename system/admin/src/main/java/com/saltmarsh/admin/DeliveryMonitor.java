@@ -18,6 +18,9 @@ final class DeliveryMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DeliveryMonitor.class);
     private static final int SAMPLE_COUNT = 5;
 
+    /** About 0.2 ms of the ledger's thread. */
+    private static final int CAMPAIGNS_PER_READ = 16_384;
+
     /** It keeps only the spend, which is a twelfth of the accounts. */
     private record Sample(long timeNanos, long[] spentMicros) {}
 
@@ -34,13 +37,11 @@ final class DeliveryMonitor {
     void takeSample() {
         try {
             long timeNanos = clock.getNanos();
-            LedgerSnapshot.Campaigns campaigns =
-                    ledgerClient.readLedger(LedgerView::captureQuerySnapshot).campaigns();
-            addSample(new Sample(
-                    timeNanos,
-                    IntStream.range(0, campaigns.catalog().size())
-                            .mapToLong(index -> campaigns.accounts().get(index, Accounts.Field.SPENT))
-                            .toArray()));
+            var spentMicros = new long[ledgerClient.readLedger(ledger -> ledger.getCampaigns().size())];
+            for (int startIndex = 0; startIndex < spentMicros.length; startIndex += CAMPAIGNS_PER_READ) {
+                readSpend(startIndex, spentMicros);
+            }
+            addSample(new Sample(timeNanos, spentMicros));
         } catch (HttpProblem _) {
             clearSamples();
         } catch (RuntimeException exception) {
@@ -48,6 +49,17 @@ final class DeliveryMonitor {
             LOG.error("Sampling spend failed", exception);
             clearSamples();
         }
+    }
+
+    /** A query snapshot would make the ledger's thread copy all accounts, and a rate needs no common instant. */
+    private void readSpend(int startIndex, long[] spentMicros) {
+        var _ = ledgerClient.readLocalLedger(ledger -> {
+            Accounts accounts = ledger.getCampaigns().getAccounts();
+            for (int index = startIndex; index < Math.min(spentMicros.length, startIndex + CAMPAIGNS_PER_READ); index++) {
+                spentMicros[index] = accounts.get(index, Accounts.Field.SPENT);
+            }
+            return spentMicros;
+        });
     }
 
     private synchronized void addSample(Sample sample) {

@@ -36,6 +36,9 @@ public final class WalletReplica implements ProtocolNode {
     /** A follower skips ticks, except for this long after a message that can start one of its timeouts. */
     private static final Duration ACTIVE_PERIOD = Duration.ofSeconds(1);
 
+    /** A serving leader steers its clock less often than it ticks, because new readings of the other clocks are rare. */
+    private static final Duration STEERING_INTERVAL = Duration.ofMillis(100);
+
     /** With fewer cells the leader's packets suffice, and shares would only divide the wallet's part. */
     public static final int MIN_DELEGATED_CELL_COUNT = 48;
 
@@ -62,6 +65,7 @@ public final class WalletReplica implements ProtocolNode {
 
     private long lastSampleId;
     private long lastActivityNanos;
+    private long lastSteeringNanos;
 
     public WalletReplica(Timeouts timeouts, Clock clock, ReplicatedLog log, EventListener listener) {
         this.timeouts = timeouts;
@@ -222,7 +226,8 @@ public final class WalletReplica implements ProtocolNode {
     }
 
     private void runTickIfDue() {
-        if (ticker.tryTick()) {
+        if (ticker.tryTick() && (leader == null || ticker.hasElapsed(lastSteeringNanos, STEERING_INTERVAL))) {
+            lastSteeringNanos = ticker.getRunningNanos();
             steerTime();
             leadershipRequester.requestLeadershipIfDue(ledger);
         }
