@@ -66,7 +66,7 @@ final class StandingSliceRules {
             if (isPaid) {
                 accounts.leaseFromPool(campaignIndex, sliceMicros);
             }
-            lease.holdings.adoptNextSlice(standing, isPaid);
+            lease.holdings.adoptNextSlice(standing, sliceMicros, isPaid);
             StandingCredits.writeSlice(slices, sliceMicros, isPaid);
         }
         return new StandingCredits(renewals.toByteArray(), firstIndex, slices.toByteArray());

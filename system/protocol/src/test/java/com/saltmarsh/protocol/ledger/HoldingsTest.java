@@ -63,7 +63,7 @@ class HoldingsTest {
                 boolean isPaid = random.nextBoolean();
                 int adoptedIndex = lease.getAdoptedCount();
                 expectedMicros[leaseIndex][adoptedIndex] += isPaid ? slices.getSliceMicros(adoptedIndex) : 0;
-                lease.adoptNextSlice(slices, isPaid);
+                lease.adoptNextSlice(slices, slices.getSliceMicros(lease.getAdoptedCount()), isPaid);
             } else {
                 lease.addMicros(slices, campaignIndex, micros - expectedMicros[leaseIndex][campaignIndex]);
                 expectedMicros[leaseIndex][campaignIndex] = micros;
