@@ -74,7 +74,7 @@ public final class LedgerCost {
 
     private void runPhases(int cellCount, long bidsPerSecond) {
         System.out.printf("cells=%d campaigns=%d bids/s=%d%n", cellCount, campaignCount, bidsPerSecond);
-        importCampaigns();
+        importCampaigns(cellCount);
         replica.onLeaderStart(term);
         runFor(10_000);
         measurePhase("open all leases", () -> {
@@ -154,8 +154,8 @@ public final class LedgerCost {
                 (THREADS.getCurrentThreadCpuTime() - encodedNanos) / 1e6);
     }
 
-    private void importCampaigns() {
-        List<CampaignChange> changes = SyntheticCell.createCampaigns(campaignCount).stream()
+    private void importCampaigns(int cellCount) {
+        List<CampaignChange> changes = SyntheticCell.createCampaigns(campaignCount, cellCount).stream()
                 .map(campaign -> CampaignChange.of(campaign, CampaignChange.ANY_VERSION))
                 .toList();
         var _ = replica.applyCommand(++appliedIndex, term, new PutCampaigns(0, 0, changes, "benchmark", 1));

@@ -26,7 +26,7 @@ final class SyntheticBidder extends SyntheticNode {
 
     private void sendStatus() {
         BidderPhase phase = streamId == 0 ? BidderPhase.STARTING : BidderPhase.READY;
-        sendToLeader(new BidderStatus(nodeInfo, phase, streamId, streamId, List.of(), List.of()));
+        link.send(new BidderStatus(nodeInfo, phase, streamId, streamId, List.of(), List.of()));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import java.util.function.IntToLongFunction;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -24,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  * Sends a lease's grant requests to the leader, or to the follower that the leader has assigned. The ledger learns of a
  * follower's grants only from the cell's reports, so the cell changes followers only with a report.
  */
-final class GrantRoute {
+public final class GrantRoute {
     private final WalletLink link;
     private final Map<Connection, Long> delegationIds;
-    private final Catalog catalog;
+    private final IntToLongFunction revisionFunction;
     /** The accepted grants that no committed report has settled, by campaign. */
     private final Int2IntOpenHashMap unsettledCounts = new Int2IntOpenHashMap();
 
@@ -41,14 +42,18 @@ final class GrantRoute {
     private Amounts received = new Amounts();
     private @Nullable GrantSettlement settlement;
 
-    /** {@code delegationIds} has the latest announcement of each connected follower. */
     GrantRoute(WalletLink link, Map<Connection, Long> delegationIds, Catalog catalog) {
-        this.link = link;
-        this.delegationIds = delegationIds;
-        this.catalog = catalog;
+        this(link, delegationIds, campaignIndex -> catalog.getEntry(campaignIndex).revision());
     }
 
-    void onAssignment(DelegateAssignment newAssignment) {
+    /** {@code delegationIds} has the latest announcement of each connected follower, and {@code revisionFunction} each campaign's revision. */
+    public GrantRoute(WalletLink link, Map<Connection, Long> delegationIds, IntToLongFunction revisionFunction) {
+        this.link = link;
+        this.delegationIds = delegationIds;
+        this.revisionFunction = revisionFunction;
+    }
+
+    public void onAssignment(DelegateAssignment newAssignment) {
         assignment = newAssignment;
         assignmentTerm = link.getTerm();
     }
@@ -62,7 +67,7 @@ final class GrantRoute {
         return !received.isEmpty() || !adopted.equals(assignment) || adopted.delegationId() != getAssignedId();
     }
 
-    void sendBatch(GrantBatch batch) {
+    public void sendBatch(GrantBatch batch) {
         long id = adopted.delegationId();
         if (id != 0 && id == getAssignedId() && isWithinLimit(batch)) {
             for (Map.Entry<Connection, Long> follower : delegationIds.entrySet()) {
@@ -91,13 +96,13 @@ final class GrantRoute {
      * the last renewal can follow that moment, and have a higher price.
      */
     private int countAcceptableGrants(int campaignIndex) {
-        return catalog.getEntry(campaignIndex).revision() > renewedCatalogVersion
+        return revisionFunction.applyAsLong(campaignIndex) > renewedCatalogVersion
                 ? 0
                 : CellLease.MAX_DELEGATED_GRANT_COUNT - unsettledCounts.get(campaignIndex);
     }
 
     /** Returns the reply with a refusal in place of each grant that a recovery could not charge. */
-    GrantReply acceptReply(DelegatedReply delegated) {
+    public GrantReply acceptReply(DelegatedReply delegated) {
         boolean isAdopted = delegated.delegationId() == adopted.delegationId();
         List<Grant> grants = new ArrayList<>();
         List<OfferId> refusals = new ArrayList<>();
@@ -120,7 +125,7 @@ final class GrantRoute {
     }
 
     /** Adopts the latest assignment, and returns whether the new report must list the grants of its unreported offers. */
-    boolean startReport(long reportSequence) {
+    public boolean startReport(long reportSequence) {
         boolean hasGrants = !received.isEmpty();
         if (assignmentTerm != link.getTerm()) {
             assignment = new DelegateAssignment(0, 0, 0);
@@ -138,14 +143,14 @@ final class GrantRoute {
     }
 
     /** Precedes each send of a report. */
-    void sendSettlement() {
+    public void sendSettlement() {
         if (settlement != null) {
             link.send(settlement);
         }
     }
 
     /** Follows the reply to a report, if the lease is still open. */
-    void onReportCommitted(long catalogVersion) {
+    public void onReportCommitted(long catalogVersion) {
         renewedCatalogVersion = catalogVersion;
         if (!reportedCounts.isEmpty()) {
             reportedCounts.forEach((campaignIndex, count) -> unsettledCounts.addTo(campaignIndex, -count));
