@@ -56,6 +56,7 @@ final class ImportEndpoints {
     private final CampaignWriter writer;
 
     private final CampaignList campaignList;
+    private final ImportHeapCheck heapCheck = ImportHeapCheck.createForThisProcess();
 
     ImportEndpoints(LedgerClient ledgerClient, CampaignWriter writer, CampaignList campaignList) {
         this.campaignList = campaignList;
@@ -176,6 +177,7 @@ final class ImportEndpoints {
         if (!isCsv && !NDJSON_TYPES.contains(mediaType)) {
             throw new HttpProblem(415, "Content-Type=%s must be %s or text/csv".formatted(mediaType, Exchanges.NDJSON));
         }
+        heapCheck.requireFit(exchange.getBody(), isCsv);
         var submissions = new SubmissionParser(
                 id -> findCampaign(campaigns, id),
                 id -> ListEndpoints.hasList(campaigns, id),
