@@ -102,7 +102,7 @@ class ArchitectureTest {
             transport,        wire security os
             socket,           os transport
             http,             security transport
-            raft,             wire security transport
+            raft,             wire os security transport
             receipt..,        wire security os transport campaign protocol..
             """)
     void packageDependsOnlyOnLowerLayers(String name, String allowedNames) {

@@ -3,12 +3,9 @@ package com.saltmarsh.admin;
 import com.saltmarsh.http.HttpProblem;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.ledger.Accounts;
-import com.saltmarsh.protocol.ledger.LedgerSnapshot;
-import com.saltmarsh.protocol.ledger.LedgerView;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +34,8 @@ final class DeliveryMonitor {
     void takeSample() {
         try {
             long timeNanos = clock.getNanos();
-            var spentMicros = new long[ledgerClient.readLedger(ledger -> ledger.getCampaigns().size())];
+            var spentMicros = new long
+                    [ledgerClient.readLedger(ledger -> ledger.getCampaigns().size())];
             for (int startIndex = 0; startIndex < spentMicros.length; startIndex += CAMPAIGNS_PER_READ) {
                 readSpend(startIndex, spentMicros);
             }
@@ -55,7 +53,9 @@ final class DeliveryMonitor {
     private void readSpend(int startIndex, long[] spentMicros) {
         var _ = ledgerClient.readLocalLedger(ledger -> {
             Accounts accounts = ledger.getCampaigns().getAccounts();
-            for (int index = startIndex; index < Math.min(spentMicros.length, startIndex + CAMPAIGNS_PER_READ); index++) {
+            for (int index = startIndex;
+                    index < Math.min(spentMicros.length, startIndex + CAMPAIGNS_PER_READ);
+                    index++) {
                 spentMicros[index] = accounts.get(index, Accounts.Field.SPENT);
             }
             return spentMicros;

@@ -42,7 +42,12 @@ record ImportHeapCheck(long maxBytes, LongSupplier usedBytes, Runnable collector
             throw new HttpProblem(
                     413,
                     "nothing was imported: the file of %d bytes needs about %d MiB of heap, and this replica uses %d MiB of the %d MiB that it may fill, which is %d%% of its maximum heap; split the file, or raise every replica's memory limit or -Xmx"
-                            .formatted(body.length, neededBytes >> 20, liveBytes >> 20, allowedBytes >> 20, MAX_USED_PERCENT));
+                            .formatted(
+                                    body.length,
+                                    neededBytes >> 20,
+                                    liveBytes >> 20,
+                                    allowedBytes >> 20,
+                                    MAX_USED_PERCENT));
         }
     }
 

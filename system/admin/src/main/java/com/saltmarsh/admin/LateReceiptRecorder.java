@@ -52,8 +52,8 @@ final class LateReceiptRecorder {
     /** Needs no read barrier, because the ledger selects the new receipts again at the commit. */
     void recordReceipts(ScanContext context) throws IOException {
         // A query snapshot makes the ledger's thread copy all accounts.
-        if (ledgerClient.readLocalLedger(
-                current -> current.getLateReceiptRules().listUnconfirmedStreams().isEmpty())) {
+        if (ledgerClient.readLocalLedger(current ->
+                current.getLateReceiptRules().listUnconfirmedStreams().isEmpty())) {
             return;
         }
         var ledger = new Ledger(ledgerClient.readLocalLedger(LedgerView::captureQuerySnapshot));

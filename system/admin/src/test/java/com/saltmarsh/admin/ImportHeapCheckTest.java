@@ -17,7 +17,9 @@ class ImportHeapCheckTest {
     void refusesWithFiguresIfLiveDataLeavesTooLittle() {
         liveMebibytes = 800;
         assertThatThrownBy(() -> check.requireFit(createRows(100_000), true))
-                .isInstanceOfSatisfying(HttpProblem.class, problem -> assertThat(problem.getStatus()).isEqualTo(413))
+                .isInstanceOfSatisfying(
+                        HttpProblem.class,
+                        problem -> assertThat(problem.getStatus()).isEqualTo(413))
                 .hasMessageContainingAll("1200000 bytes", "205 MiB of heap", "uses 800 MiB of the 900 MiB");
     }
 

@@ -112,7 +112,12 @@ final class ReplicatedWallet implements WalletAccess {
         clock = timekeeper.getLedgerClock();
 
         driver = new ProtocolDriver(loop, replica);
-        log = new RaftLog(config, transport, new LedgerStateMachine(), new YieldingExecutor(driver, System::nanoTime), Halt::halt);
+        log = new RaftLog(
+                config,
+                transport,
+                new LedgerStateMachine(),
+                new YieldingExecutor(driver, System::nanoTime),
+                Halt::halt);
         appendBatcher = new AppendBatcher(log::appendEntry, loop, clock);
         metrics = new WalletMetrics(registry, log);
         startHistoryScrubbing();

@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.cell;
 
-import java.util.function.IntToLongFunction;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.ledger.CellLease;
@@ -19,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,10 @@ public final class GrantRoute {
     private @Nullable GrantSettlement settlement;
 
     GrantRoute(WalletLink link, Map<Connection, Long> delegationIds, Catalog catalog) {
-        this(link, delegationIds, campaignIndex -> catalog.getEntry(campaignIndex).revision());
+        this(
+                link,
+                delegationIds,
+                campaignIndex -> catalog.getEntry(campaignIndex).revision());
     }
 
     /** {@code delegationIds} has the latest announcement of each connected follower, and {@code revisionFunction} each campaign's revision. */
