@@ -62,7 +62,7 @@ record DeliveryView(Accounts accounts, long[] earlierSpentMicros, long intervalN
             return State.NOT_STARTED;
         }
         // An even campaign with demand waits for its next release most of the time, so that is no state.
-        return accounts.isPaced(index)
+        return campaign.hasDailyBudget()
                         && accounts.getPacingStatus(index, campaign.bidPriceMicros())
                                         .limit()
                                 == PacingStatus.Limit.DAILY_BUDGET_REACHED
