@@ -14,11 +14,8 @@ import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.RefusedPrice;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -56,18 +53,6 @@ final class SharedIndex {
 
     void removeRequest(byte[] body) {
         parsedRequests.remove(body);
-    }
-
-    /** Returns the campaigns that would bid more than {@code priceMicros} on {@code body} if their money were released. */
-    List<Candidate> listCandidatesAbove(byte[] body, long priceMicros, long epochMillis) {
-        List<Candidate> candidates = new ArrayList<>();
-        index.startMatch(Objects.requireNonNull(parsedRequests.get(body)), 0, epochMillis);
-        for (Candidate next = index.nextCandidate();
-                next != null && next.priceMicros() > priceMicros;
-                next = index.nextCandidate()) {
-            candidates.add(next);
-        }
-        return candidates;
     }
 
     private final class BidderView implements Matcher {

@@ -43,7 +43,7 @@ enum SliceWorkload {
         return compareTo(DOUBLE_BIDDERS) <= 0;
     }
 
-    /** Returns whether schedules are judged instead of misses. */
+    /** Returns whether the campaigns have flights and schedules. */
     boolean isPaced() {
         return this == PACED || this == MIDNIGHT;
     }

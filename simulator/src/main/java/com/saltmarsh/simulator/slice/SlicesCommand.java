@@ -104,15 +104,9 @@ public final class SlicesCommand implements Callable<Integer> {
                 if (pricerWorkMicros > 0) {
                     simulation.usePricer(pricerWorkMicros);
                 }
-                if (workload.isPaced()) {
-                    PacedResult result = simulation.runPacedWorkload();
-                    System.out.print(result.formatReport());
-                    allTargetsMet &= result.listMissedTargets().isEmpty();
-                } else {
-                    SliceResult result = simulation.runWorkload();
-                    System.out.print(result.formatReport());
-                    allTargetsMet &= result.listMissedTargets().isEmpty();
-                }
+                SliceResult result = simulation.runWorkload();
+                System.out.print(result.formatReport());
+                allTargetsMet &= result.listMissedTargets().isEmpty();
             }
         }
         return allTargetsMet;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
+import com.saltmarsh.verify.Check;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,18 @@ class SliceSimulationTest {
         if (workload.hasOnlyZipfDemand()) {
             assertThat(result.computeFundedPercent(FundingSource.ON_DEMAND)).isLessThan(1.5);
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PACED", "MIDNIGHT"})
+    void deliversReleasedMoney(SliceWorkload workload) {
+        var config = new SliceConfig(1, GrantMode.MEMORY, 2500, 12, 3, 12, 400, 2000, 5000, NetworkProfile.UNIFORM);
+        SliceResult result = new SliceSimulation(workload, config).runWorkload();
+
+        assertThat(result.listMissedTargets()).as(result::formatReport).isEmpty();
+        assertThat(result.pacingChecks().getLast().verdict())
+                .as(result::formatReport)
+                .isEqualTo(Check.Verdict.PASSED);
     }
 
     @Test

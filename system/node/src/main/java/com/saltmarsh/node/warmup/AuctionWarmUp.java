@@ -67,7 +67,8 @@ final class AuctionWarmUp {
     /** Returns whether to list runners-up. A write at this point makes the reader repeat the match. */
     private boolean onWinner(int campaignIndex, long priceMicros) {
         if (random.nextInt(RARE_PATH_INTERVAL) == 0) {
-            matcher.setRefusedPrice(campaignIndex, random.nextBoolean() ? priceMicros : 1);
+            matcher.setRefusedPrice(
+                    campaignIndex, (random.nextBoolean() ? priceMicros : 1) * (random.nextBoolean() ? 1 : -1));
             for (int count = 0; count < 4; count++) {
                 matcher.setRefusedPrice(random.nextInt(traffic.campaigns().size()), RefusedPrice.NONE);
             }
