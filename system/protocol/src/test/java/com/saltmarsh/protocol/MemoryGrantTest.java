@@ -199,6 +199,20 @@ class MemoryGrantTest {
     }
 
     @Test
+    void newLeaderHoldsBackAnAllowanceForEachCellThatHasNotSwitched() {
+        wallet.setBudget(600 * PRICE);
+        WalletFixture.Gateway third = wallet.openLease("third", GrantMode.MEMORY);
+        switchBothCells();
+        third.sendSwitchReport(List.of());
+        wallet.commitAll();
+        wallet.startTerm();
+        second.sendSwitchReport(List.of());
+        wallet.commitAll();
+
+        assertThat(second.requestGrants(secondStream, 200)).hasSize(600 - 2 * 256);
+    }
+
+    @Test
     void budgetDecreaseCannotTakeTheHoldback() {
         switchBothCells();
         wallet.startTerm();

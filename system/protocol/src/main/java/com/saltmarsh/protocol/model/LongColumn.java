@@ -52,6 +52,11 @@ public final class LongColumn implements Writable {
         }
     }
 
+    /** Returns whether no value was ever written, so that all are zero. */
+    public boolean isUnwritten() {
+        return pageCount == 0;
+    }
+
     public void set(int index, long value) {
         getOwnedPage(index >> pageShift)[index & (pageSize - 1)] = value;
     }
