@@ -469,6 +469,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: saltmarsh_gateway_utilization{instance="a"}
+        values: 0.5x20 0.9x20
+      - series: saltmarsh_gateway_utilization{instance="b"}
+        values: 0.5x20 1 0.5x19
+    alert_rule_test:
+      - {alertname: SaltmarshGatewayBusy, eval_time: 23m, exp_alerts: []}
+      - alertname: SaltmarshGatewayBusy
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: The gateway's threads are over 80% busy}
+
+  - interval: 1m
+    input_series:
       - series: saltmarsh_gateway_bidders_lacking_witnesses{instance="a"}
         values: 0x20 1x20
     alert_rule_test:

@@ -63,6 +63,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: The pricer fails or is late in over 1% of this bidder's auctions}
 
+      - alert: SaltmarshGatewayBusy
+        expr: avg_over_time(saltmarsh_gateway_utilization[5m]) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: The gateway's threads are over 80% busy}
+
       - alert: SaltmarshSlowAnswers
         expr: |
           sum by (instance) (rate(saltmarsh_gateway_request_duration_seconds_bucket{le="0.01"}[5m]))
