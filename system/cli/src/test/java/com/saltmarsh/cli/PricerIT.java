@@ -24,7 +24,8 @@ class PricerIT {
                 if (candidate.getTerms().minPriceMicros() == 777) new java.util.concurrent.Semaphore(0).acquireUninterruptibly();
                 candidate.setPriceMicros(candidate.getPriceMicros() / 2);
             }
-            """;
+            if (Runtime.getRuntime().availableProcessors() != %d) throw new AssertionError("wrong processor count");
+            """.formatted(Runtime.getRuntime().availableProcessors());
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
