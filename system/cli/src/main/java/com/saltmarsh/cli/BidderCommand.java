@@ -136,8 +136,10 @@ final class BidderCommand implements NodeStartCommand {
 
         HeapCompactor.startChecks(bidder::isReady, bidder::estimateIndexBytes);
         bidder.setWarmingUp(false);
-        // A bidder is mostly a witness, so it may get its first auctions much later, and all at once.
-        warmUp.startWarmingAuctions(() -> false);
+        if (pricerJar == null) {
+            // Such a bidder is mostly a witness, so it may get its first auctions much later, and all at once.
+            warmUp.startWarmingAuctions(() -> false);
+        }
 
         process.finishStart();
         process.awaitExit();

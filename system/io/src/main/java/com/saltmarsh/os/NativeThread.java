@@ -19,6 +19,16 @@ public record NativeThread(long id, String name) {
                 : Stream.of(ids).flatMap(id -> readThread(id).stream()).toList();
     }
 
+    /** Returns whether the thread runs or waits for a CPU. */
+    boolean isRunnable() {
+        try {
+            return Files.readString(TASK_DIRECTORY.resolve(Long.toString(id), "status"))
+                    .contains("\nState:\tR");
+        } catch (IOException _) {
+            return false; // The thread has exited.
+        }
+    }
+
     private static Optional<NativeThread> readThread(String id) {
         try {
             String name = Files.readString(TASK_DIRECTORY.resolve(id, "comm")).strip();

@@ -8,6 +8,7 @@ import com.saltmarsh.node.NodeProcess;
 import com.saltmarsh.node.bidder.PricerJar;
 import com.saltmarsh.node.gateway.GatewayNode;
 import com.saltmarsh.os.BackgroundPriority;
+import com.saltmarsh.os.CompilerPriority;
 import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.NoBidReason;
@@ -41,6 +42,11 @@ public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     /** After a single round, a node on busy CPUs times out requests in its first second. See journal/start.md. */
     private static final int MIN_ROUND_COUNT = 5;
+
+    /** The optimizing compiler takes a method after 5,000 calls. */
+    private static final int PRICER_ROUND_COUNT = 15;
+
+    private static final Duration COMPILER_TIMEOUT = Duration.ofSeconds(10);
 
     /** The limit while no cell bids. It leaves time for the first bid within 5 s of the start. */
     private static final Duration OUTAGE_TIME_LIMIT = Duration.ofSeconds(2);
@@ -89,7 +95,23 @@ public final class WarmUp {
     /** Returns early once {@code hasOutage} holds, but not before {@link #OUTAGE_TIME_LIMIT}. */
     public void warmBidder(NodeContext context, @Nullable PricerJar pricerJar, BooleanSupplier hasOutage)
             throws InterruptedException {
-        runUntilOutage(traffic -> runBidderStage(context, pricerJar, traffic), hasOutage);
+        runUntilOutage(
+                traffic -> pricerJar == null
+                        ? runBidderStage(context, /* pricerJar= */ null, minRoundCount, traffic)
+                        : runPricerStages(context, pricerJar, traffic),
+                hasOutage);
+    }
+
+    /**
+     * A bidder with a pricer is busy as soon as it is ready, and then has no CPU time for the optimizing compiler, so that
+     * finishes first. See journal/cold-pricer.md.
+     */
+    private int runPricerStages(NodeContext context, PricerJar pricerJar, WarmUpTraffic traffic)
+            throws IOException, InterruptedException, TimeoutException {
+        var _ = AuctionWarmUp.runAuctions(traffic, () -> isCancelled);
+        int roundCount = runBidderStage(context, pricerJar, Math.max(minRoundCount, PRICER_ROUND_COUNT), traffic);
+        CompilerPriority.waitUntilIdle(COMPILER_TIMEOUT);
+        return roundCount;
     }
 
     /** Returns early once {@code hasOutage} holds, but not before {@link #OUTAGE_TIME_LIMIT}. */
@@ -129,7 +151,7 @@ public final class WarmUp {
         }
     }
 
-    private int runBidderStage(NodeContext context, @Nullable PricerJar pricerJar, WarmUpTraffic traffic)
+    private int runBidderStage(NodeContext context, @Nullable PricerJar pricerJar, int stageRoundCount, WarmUpTraffic traffic)
             throws IOException, InterruptedException, TimeoutException {
         var caller = new ReleasingCaller(new Semaphore(MAX_IN_FLIGHT_REQUESTS));
         try (var cluster = new WarmUpCluster(
@@ -140,7 +162,7 @@ public final class WarmUp {
                 /* embedsBidder= */ false,
                 pricerJar,
                 DiscardingReceiptLog::new)) {
-            return runRounds(cluster, duration, minRoundCount, () -> {
+            return runRounds(cluster, duration, stageRoundCount, () -> {
                 for (byte[] body : traffic.bodies()) {
                     if (isCancelled) {
                         break;
