@@ -18,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster whose pricer halves each price, and throws or hangs for the requests with certain floors. */
 class PricerIT {
-    private static final String PRICER_STATEMENTS = """
+    private static final String PRICER_STATEMENTS =
+            """
             for (Candidate candidate : auction.impressions().getFirst().candidates()) {
                 if (candidate.getTerms().minPriceMicros() == 666) throw new AssertionError("broken model");
                 if (candidate.getTerms().minPriceMicros() == 777) new java.util.concurrent.Semaphore(0).acquireUninterruptibly();
@@ -65,11 +66,11 @@ class PricerIT {
                         "saltmarsh_bidder_pricer_auctions_total{result=\"failed\"} 1.0",
                         "saltmarsh_bidder_pricer_invalid_prices_total 1.0",
                         "saltmarsh_bidder_pricer_hangs_total 1.0");
-        bidder.sendGet("/readyz").expectStatus(200);
+        assertThat(bidder.sendGet("/readyz").getStatus()).isEqualTo(200);
         waitUntil(() -> requestBid("0.666").equals("unavailable")
                 && bidder.sendGet("/readyz").getStatus() == 503);
         waitUntil(() -> requestBid("0").equals("1.5"));
-        bidder.sendGet("/readyz").expectStatus(200);
+        assertThat(bidder.sendGet("/readyz").getStatus()).isEqualTo(200);
 
         assertThat(runCommand("wallet pricer")).contains("half");
         runCommand("wallet set-pricer --none");
