@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Writes the default workload of {@code saltmarsh load} to campaigns.ndjson and requests.ndjson in a directory. */
 public final class WriteWorkload {
-    private static final int REQUEST_COUNT = 200_000;
+    private static final int REQUEST_COUNT = 100_000;
 
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);

@@ -1,6 +1,6 @@
 // An open-loop HTTP/1.1 client that is cheap enough to overload a gateway from one or two CPUs. It uses its connections
 // in turn, and measures from the intended send time. It checks no bid: use saltmarsh load and verify for that.
-// Usage: client PORT TOKEN REQUESTS_FILE RATE SECONDS CONNECTION_COUNT THREAD_COUNT
+// Usage: client PORT[,PORT...] TOKEN REQUESTS_FILE RATE SECONDS CONNECTION_COUNT THREAD_COUNT
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <math.h>
@@ -19,7 +19,7 @@ struct connection { int descriptor, remaining_bytes, kind; long intended_nanos; 
 struct thread { pthread_t id; int index; long counters[COUNTER_COUNT], buckets[BUCKET_COUNT]; };
 
 static char *requests[MAX_REQUESTS];
-static int request_lengths[MAX_REQUESTS], request_count, port, connection_count, thread_count;
+static int request_lengths[MAX_REQUESTS], request_count, ports[MAX_THREADS], port_count, connection_count, thread_count;
 static double rate, seconds;
 static pthread_barrier_t barrier;
 
@@ -49,8 +49,8 @@ static void *run_thread(void *argument) {
     struct thread *thread = argument;
     int count = connection_count / thread_count, poller = epoll_create1(0), head = 0, idle_count = count;
     struct connection *connections = calloc(count, sizeof *connections), **idle = calloc(count, sizeof *idle);
-    struct sockaddr_in address = {AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
     for (int index = 0, one = 1; index < count; index++) {
+        struct sockaddr_in address = {AF_INET, htons(ports[index % port_count]), {htonl(INADDR_LOOPBACK)}};
         int descriptor = connections[index].descriptor = socket(AF_INET, SOCK_STREAM, 0);
         if (connect(descriptor, (void *) &address, sizeof address)) { perror("connect"); exit(1); }
         setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &one, sizeof one);
@@ -89,7 +89,8 @@ static void *run_thread(void *argument) {
 
 int main(int argument_count, char **arguments) {
     if (argument_count != 8) return 2;
-    port = atoi(arguments[1]), rate = atof(arguments[4]), seconds = atof(arguments[5]);
+    for (char *port = strtok(arguments[1], ","); port; port = strtok(NULL, ",")) ports[port_count++] = atoi(port);
+    rate = atof(arguments[4]), seconds = atof(arguments[5]);
     connection_count = atoi(arguments[6]), thread_count = atoi(arguments[7]);
     FILE *file = fopen(arguments[3], "r");
     char *line = NULL;
@@ -97,7 +98,7 @@ int main(int argument_count, char **arguments) {
     for (int length; request_count < MAX_REQUESTS && (length = getline(&line, &capacity, file)) > 0; request_count++) {
         request_lengths[request_count] = asprintf(&requests[request_count],
             "POST /openrtb2/bid HTTP/1.1\r\nHost: 127.0.0.1:%d\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\n"
-            "X-OpenRTB-Version: 2.6\r\nContent-Length: %d\r\n\r\n%s", port, arguments[2], length, line);
+            "X-OpenRTB-Version: 2.6\r\nContent-Length: %d\r\n\r\n%s", ports[0], arguments[2], length, line);
     }
     static struct thread threads[MAX_THREADS], total;
     pthread_barrier_init(&barrier, NULL, thread_count);

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Loads one gateway with client.c, and prints each step's goodput, latency and CPU time by thread.
+"""Loads a local cluster with client.c, and prints each step's goodput, latency and CPU time by thread.
 
 A step is RATE, RATE/SECONDS, or RATE/SECONDS/PROFILER_OPTIONS, which also profiles the gateway with async-profiler.
 In place of RATE, "wrk OPTIONS" replays the same requests in a closed loop, and "h2load OPTIONS" repeats the first.
@@ -8,6 +8,7 @@ A step that starts with "!" is a shell command.
 
 import argparse
 import collections
+import contextlib
 import json
 import os
 import re
@@ -17,6 +18,7 @@ import ssl
 import subprocess
 import time
 import urllib.request
+from collections.abc import Iterator
 from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
@@ -25,7 +27,7 @@ THREAD_GROUPS = {"worker": "worker", "gateway": "cell", "receipt-writer": "log",
 
 
 def read_thread_times(nodes: list[dict]) -> collections.Counter:
-    """Returns the CPU nanoseconds of each group of threads, and the run-queue wait and time slices of some."""
+    """Returns the CPU nanoseconds of each group of threads, and the run-queue wait of some."""
     times = collections.Counter()
     for node in nodes:
         for task in Path(f"/proc/{node['pid']}/task").iterdir():
@@ -40,7 +42,6 @@ def read_thread_times(nodes: list[dict]) -> collections.Counter:
             times["total"] += int(statistics[0])
             if group in ("worker", "cell", "log"):
                 times[f"{group}_wait"] += int(statistics[1])
-                times[f"{group}_slices"] += int(statistics[2]) * 1000
     return times
 
 
@@ -53,14 +54,15 @@ def read_counters(gateway: dict, manifest: dict) -> collections.Counter:
     return counters
 
 
-def run_client(rate: str, seconds: str, url: str, options: argparse.Namespace, token: str) -> str:
-    """Runs h2load or wrk if `rate` starts with that name, and client.c otherwise."""
+def run_client(rate: str, seconds: str, urls: list[str], options: argparse.Namespace, token: str) -> str:
+    """Runs h2load or wrk if `rate` starts with that name, and client.c otherwise. Only client.c uses all `urls`."""
+    url = urls[0]
     prefix = ["taskset", "-c", options.client_cpus]
     requests = options.directory / "requests.ndjson"
     thread_count = str(options.client_threads)
     if rate.isdigit():
         return subprocess.check_output(
-            [*prefix, options.directory / "client", url.rsplit(":", 1)[1], token, requests, rate, seconds,
+            [*prefix, options.directory / "client", ",".join(url.rsplit(":", 1)[1] for url in urls), token, requests, rate, seconds,
              str(options.connections), thread_count], text=True)
     arguments = [*prefix, *rate.split(), "-t", thread_count, "-H", "Authorization: Bearer " + token, "-H", "Content-Type: application/json"]
     if rate.startswith("wrk"):
@@ -73,10 +75,11 @@ def run_client(rate: str, seconds: str, url: str, options: argparse.Namespace, t
     return "answers=" + re.search(r"([0-9]+)[.0-9]* req/s", output)[1]
 
 
-def run_step(step: str, options: argparse.Namespace, manifest: dict) -> None:
+def run_step(step: str, options: argparse.Namespace, manifest: dict) -> dict[str, float]:
+    """Returns the client's figures, the first gateway's counters per second, and the microseconds per answer of each thread group."""
     if step.startswith("!"):
         subprocess.run(step[1:], shell=True, check=True)
-        return
+        return {}
     rate, seconds, profile = (step.split("/", 2) + ["", ""])[:3]
     seconds = seconds or "5"
     gateway = next(node for node in manifest["nodes"] if node["role"] == "gateway")
@@ -85,13 +88,16 @@ def run_step(step: str, options: argparse.Namespace, manifest: dict) -> None:
         subprocess.run([*load_agent, f'"start,threads,{profile}"'], stdout=subprocess.DEVNULL)
     counters = read_counters(gateway, manifest)
     before = read_thread_times(manifest["nodes"])
-    result = run_client(rate, seconds, gateway["http_url"], options, manifest["bid_token"])
+    urls = [node["http_url"] for node in manifest["nodes"] if node["role"] == "gateway"]
+    result = run_client(rate, seconds, urls, options, manifest["bid_token"])
     times = read_thread_times(manifest["nodes"]) - before
     if profile:
         subprocess.run([*load_agent, f'"stop,collapsed,threads,file={options.directory}/profile.txt"'], stdout=subprocess.DEVNULL)
     answer_count = int(re.search(r"answers=(\d+)", result)[1]) * float(seconds)
     counters = read_counters(gateway, manifest) - counters
-    print(rate, result.strip(), *(f"{name}={count / float(seconds):.0f}" for name, count in counters.items()), "|", *(f"{group}={nanos / answer_count / 1000:.3g}" for group, nanos in sorted(times.items())), flush=True)
+    figures = {name: float(value) for name, value in re.findall(r"([\w.]+)=([0-9.]+)", result)}
+    figures |= {name if name == "bids" else f"{name}_timeouts": count / float(seconds) for name, count in counters.items()}
+    return figures | {f"{group}_us": nanos / answer_count / 1000 for group, nanos in sorted(times.items())}
 
 
 def restart_with_https(gateway: dict, directory: Path) -> None:
@@ -109,20 +115,24 @@ def restart_with_https(gateway: dict, directory: Path) -> None:
     time.sleep(10)
 
 
-def main() -> None:
+def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--directory", type=Path, required=True, help="for the cluster and the generated files")
+    parser.add_argument("--directory", type=Path, default=Path("/var/tmp/saltmarsh-workers"), help="for the cluster and the generated files")
     parser.add_argument("--root", type=Path, default=DIRECTORY.parent.parent, help="the checkout to measure")
-    parser.add_argument("--system-cpus", required=True)
-    parser.add_argument("--client-cpus", required=True)
+    parser.add_argument("--system-cpus", default="0-7")
+    parser.add_argument("--client-cpus", default="8-31")
     parser.add_argument("--client-threads", type=int, default=1)
     parser.add_argument("--connections", type=int, default=1000)
     parser.add_argument("--base-port", default="7400")
     parser.add_argument("--https", action="store_true", help="only for wrk and h2load")
     parser.add_argument("--node-option", action="append", default=[])
-    parser.add_argument("--cluster-option", action="append", default=[], help="for cluster up, such as --cluster-option=--gateways=2")
-    parser.add_argument("steps", nargs="+")
-    options = parser.parse_args()
+    parser.add_argument("--gateways", type=int, default=1)
+    return parser
+
+
+@contextlib.contextmanager
+def start_cluster(options: argparse.Namespace) -> Iterator[dict]:
+    """Yields the manifest of a new cluster that has the workload's campaigns."""
     options.directory.mkdir(exist_ok=True)
     subprocess.run(["gcc", "-O2", "-o", options.directory / "client", DIRECTORY / "client.c", "-lm"], check=True)
     if not (options.directory / "requests.ndjson").exists():
@@ -132,8 +142,8 @@ def main() -> None:
     shutil.rmtree(data_directory, ignore_errors=True)
     try:
         subprocess.run(
-            ["taskset", "-c", options.system_cpus, *cluster, "up", "--data-dir", data_directory, "--gateways=1", "--bidders=3",
-             "--base-port", options.base_port, *options.cluster_option,
+            ["taskset", "-c", options.system_cpus, *cluster, "up", "--data-dir", data_directory, f"--gateways={options.gateways}",
+             "--base-port", options.base_port,
              *(f"--node-option={option}" for option in options.node_option)],
             check=True, capture_output=True)
         manifest = json.loads((data_directory / "cluster.json").read_text())
@@ -144,10 +154,19 @@ def main() -> None:
         if options.https:
             restart_with_https(next(node for node in manifest["nodes"] if node["role"] == "gateway"), options.directory)
         os.environ["GATEWAY_PID"] = str(next(node for node in manifest["nodes"] if node["role"] == "gateway")["pid"])
-        for step in options.steps:
-            run_step(step, options, manifest)
+        yield manifest
     finally:
         subprocess.run([*cluster, "down", "--data-dir", data_directory], capture_output=True)
+
+
+def main() -> None:
+    parser = create_parser()
+    parser.add_argument("steps", nargs="+")
+    options = parser.parse_args()
+    with start_cluster(options) as manifest:
+        for step in options.steps:
+            if figures := run_step(step, options, manifest):
+                print(step.split("/")[0], *(f"{name}={round(value, 2):g}" for name, value in figures.items()), flush=True)
 
 
 if __name__ == "__main__":

@@ -1,8 +1,11 @@
 // A server that only reads and writes, which is the limit for a worker. It prints its CPU time per request when its connections end.
 // Usage: socket_variants PORT ROUND_MICROS FLAGS, with t for timestamps, c for Reno, u for io_uring, s for io_uring sends only
+// The last two need -DWITH_IO_URING -luring.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
+#ifdef WITH_IO_URING
 #include <liburing.h>
+#endif
 #include <netinet/tcp.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -33,8 +36,10 @@ int main(int argument_count, char **arguments) {
     struct sockaddr_in address = {AF_INET, htons(atoi(arguments[1])), {htonl(INADDR_LOOPBACK)}};
     if (bind(listener, (void *) &address, sizeof address) || listen(listener, 4096)) return perror("bind"), 1;
     epoll_ctl(poller, EPOLL_CTL_ADD, listener, &(struct epoll_event) {EPOLLIN, {.fd = listener}});
+#ifdef WITH_IO_URING
     struct io_uring ring;
     if (has_ring_sends && io_uring_queue_init(MAX_EVENTS, &ring, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN)) return puts("no io_uring"), 1;
+#endif
     for (;;) {
         struct epoll_event events[MAX_EVENTS];
         struct iovec vectors[MAX_EVENTS];
@@ -52,18 +57,21 @@ int main(int argument_count, char **arguments) {
             vectors[count] = (struct iovec) {buffers[has_ring_reads ? count : 0], BUFFER_BYTES};
             messages[count] = (struct msghdr) {0, 0, &vectors[count], 1, controls[count], 32};
             int descriptor = events[count].data.fd = events[index].data.fd;
+#ifdef WITH_IO_URING
             if (has_ring_reads) io_uring_prep_recvmsg(io_uring_get_sqe(&ring), descriptor, &messages[count], MSG_DONTWAIT);
-            else if (has_timestamps) recvmsg(descriptor, &messages[count], MSG_DONTWAIT);
+            else
+#endif
+            if (has_timestamps) recvmsg(descriptor, &messages[count], MSG_DONTWAIT);
             else recv(descriptor, buffers[0], BUFFER_BYTES, MSG_DONTWAIT);
             count++;
         }
         if (has_ended) break;
+#ifdef WITH_IO_URING
         if (has_ring_reads && count) io_uring_submit_and_wait(&ring, count), io_uring_cq_advance(&ring, count);
-        for (int index = 0; index < count; index++) {
-            if (has_ring_sends) io_uring_prep_send(io_uring_get_sqe(&ring), events[index].data.fd, response, length, MSG_DONTWAIT);
-            else send(events[index].data.fd, response, length, MSG_DONTWAIT);
-        }
+        for (int index = 0; has_ring_sends && index < count; index++) io_uring_prep_send(io_uring_get_sqe(&ring), events[index].data.fd, response, length, MSG_DONTWAIT);
         if (has_ring_sends && count) io_uring_submit_and_wait(&ring, count), io_uring_cq_advance(&ring, count);
+#endif
+        for (int index = 0; !has_ring_sends && index < count; index++) send(events[index].data.fd, response, length, MSG_DONTWAIT);
         request_count += count, round_count++;
         long remaining_nanos = round_start_nanos + round_nanos - get_nanos(CLOCK_MONOTONIC);
         if (count && remaining_nanos > 0) nanosleep(&(struct timespec) {0, remaining_nanos}, NULL);
