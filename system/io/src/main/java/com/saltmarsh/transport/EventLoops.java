@@ -3,6 +3,7 @@ package com.saltmarsh.transport;
 import com.saltmarsh.os.TimeSlices;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.Epoll;
@@ -15,21 +16,39 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 
 /** Creates Netty event loops and their channels: epoll on Linux, NIO elsewhere. The threads are daemons. */
 public final class EventLoops {
     private EventLoops() {}
 
     public static EventLoopGroup createGroup(String threadName, int threadCount) {
-        return new MultiThreadIoEventLoopGroup(
-                threadCount,
-                new DefaultThreadFactory(threadName, true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        return createGroup(threadName, threadCount, createHandlerFactory());
+    }
+
+    private static EventLoopGroup createGroup(String threadName, int threadCount, IoHandlerFactory handlerFactory) {
+        return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName, true), handlerFactory);
+    }
+
+    private static IoHandlerFactory createHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     /** Creates event loops on the bid path, whose threads preempt other work when they wake up. */
     public static EventLoopGroup createLowLatencyGroup(String threadName, int threadCount) {
-        EventLoopGroup group = createGroup(threadName, threadCount);
+        return shortenTimeSlices(createGroup(threadName, threadCount));
+    }
+
+    /** Creates low-latency event loops that, under load, poll their sockets only once per {@code pollInterval}. */
+    public static EventLoopGroup createPacedGroup(String threadName, int threadCount, Duration pollInterval) {
+        IoHandlerFactory factory = createHandlerFactory();
+        return shortenTimeSlices(createGroup(
+                threadName,
+                threadCount,
+                executor -> new PacedIoHandler(factory.newHandler(executor), pollInterval.toNanos())));
+    }
+
+    private static EventLoopGroup shortenTimeSlices(EventLoopGroup group) {
         group.forEach(loop ->
                 loop.execute(() -> TimeSlices.trySetSlice(TimeSlices.CURRENT_THREAD, TimeSlices.EVENT_LOOP_SLICE)));
         return group;

@@ -2,6 +2,7 @@ package com.saltmarsh.node;
 
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,6 +10,9 @@ import java.util.List;
 final class WorkerLoops {
     /** More workers than this would saturate the cell's thread. */
     private static final int MAX_WORKER_COUNT = 12;
+
+    /** The longest time for which a loaded worker leaves a request unread in order to batch it with others. */
+    private static final Duration POLL_INTERVAL = Duration.ofNanos(500_000);
 
     private WorkerLoops() {}
 
@@ -19,7 +23,7 @@ final class WorkerLoops {
             return List.of(cellLoop);
         }
         List<EventLoop> loops = new ArrayList<>();
-        EventLoops.createLowLatencyGroup("worker", workerCount).forEach(loop -> loops.add((EventLoop) loop));
+        EventLoops.createPacedGroup("worker", workerCount, POLL_INTERVAL).forEach(loop -> loops.add((EventLoop) loop));
         return List.copyOf(loops);
     }
 

@@ -1,0 +1,84 @@
+package com.saltmarsh.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.ChannelHandlerContext;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class PacedIoHandlerTest {
+    private final Semaphore reads = new Semaphore(0);
+    private EventLoop loop;
+
+    @AfterEach
+    void stopLoop() {
+        var _ = loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    }
+
+    /** With this interval, one event in a window is a load. */
+    @Test
+    void loadedLoopReadsOnlyWhenTaskOrTimerWakesIt() throws Exception {
+        try (Socket peer = connectLoop(Duration.ofHours(1))) {
+            sendUntilUnread(peer);
+            loop.execute(() -> {});
+            assertThat(reads.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+
+            sendUntilUnread(peer);
+            assertThat(loop.schedule(() -> {}, 30, TimeUnit.MILLISECONDS).await(30, TimeUnit.SECONDS)).isTrue();
+        }
+    }
+
+    @Test
+    void idleLoopReadsAtOnce() throws Exception {
+        try (Socket peer = connectLoop(Duration.ofHours(1))) {
+            sendUntilUnread(peer);
+            // Each of these tasks ends a window, and the last has no event.
+            for (int count = 0; count < 3; count++) {
+                Thread.sleep(Duration.ofNanos(2 * PacedIoHandler.WINDOW_NANOS));
+                loop.submit(() -> {}).get();
+            }
+            reads.drainPermits();
+
+            peer.getOutputStream().write(0);
+
+            assertThat(reads.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+        }
+    }
+
+    private void sendUntilUnread(Socket peer) throws Exception {
+        do {
+            peer.getOutputStream().write(0);
+        } while (reads.tryAcquire(200, TimeUnit.MILLISECONDS));
+    }
+
+    private Socket connectLoop(Duration pollInterval) throws Exception {
+        loop = EventLoops.createPacedGroup("test", 1, pollInterval).next();
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var channel = EventLoops.createClientChannel();
+            channel.pipeline().addLast(new SimpleChannelInboundHandler<Object>() {
+                @Override
+                protected void channelRead0(ChannelHandlerContext context, Object message) {
+                    reads.release();
+                }
+            });
+            loop.register(channel).sync();
+            var connection = channel.connect(listener.getLocalSocketAddress());
+            while (!connection.await(10)) {
+                loop.execute(() -> {});
+            }
+            Socket peer = listener.accept();
+            peer.setTcpNoDelay(true);
+            return peer;
+        }
+    }
+}
