@@ -5,17 +5,24 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 
 /**
- * Reads the sockets of one event loop in the order in which they became readable. An iteration reads for a bounded time,
- * so that a backlog delays neither the responses to earlier requests nor the loop's other connections.
+ * Reads the sockets of one event loop mostly in the order in which they became readable. An iteration reads for a
+ * bounded time, so that a backlog delays neither the responses to earlier requests nor the loop's other connections.
  */
 final class SocketReader {
     private static final long MAX_ITERATION_NANOS = 300_000;
+
+    /**
+     * One of this many reads takes the newest socket. Otherwise, a backlog that never clears would make every request
+     * late. See journal/worker-overload.md.
+     */
+    static final int NEWEST_READ_PERIOD = 8;
 
     private final EventLoop loop;
     private final ArrayDeque<TcpSocket> readableSockets = new ArrayDeque<>();
     private final Runnable readTask = this::readSockets;
     private final Runnable scheduleTask = this::scheduleRead;
     private boolean isReadScheduled;
+    private int readIndex;
 
     SocketReader(EventLoop loop) {
         this.loop = loop;
@@ -38,7 +45,8 @@ final class SocketReader {
     private void readSockets() {
         long startNanos = System.nanoTime();
         do {
-            readableSockets.remove().readInput();
+            readIndex = (readIndex + 1) % NEWEST_READ_PERIOD;
+            (readIndex == 0 ? readableSockets.removeLast() : readableSockets.removeFirst()).readInput();
         } while (!readableSockets.isEmpty() && System.nanoTime() - startNanos < MAX_ITERATION_NANOS);
         isReadScheduled = !readableSockets.isEmpty();
         if (isReadScheduled) {
