@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 /**
  * One worker's refused requests, whose no-bids wait for a part of the deadline. A caller with a fixed number of
  * connections sends its next request when it gets an answer, so immediate refusals would keep the worker busy with more
- * refusals. See journal/worker-admission.md.
+ * refusals. Other callers are refused at once, while their socket is in the CPU's caches. See
+ * journal/worker-admission.md and journal/worker-overload.md.
  */
 final class DelayedRefusals {
     /** The timer also sends the refusals that are due this soon, so that they share its wake-up. */

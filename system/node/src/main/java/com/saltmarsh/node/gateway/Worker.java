@@ -63,7 +63,7 @@ final class Worker implements BidHandler {
         boolean isAdmitted = admission.tryAdmit(waitNanos, pool.inbox.getDelayNanos(nowNanos), nowNanos);
         if (nowNanos - computeExpiryNanos(exchange, 0) >= 0) {
             responder.sendTimeout(exchange, RequestStage.READ);
-        } else if (!isAdmitted && tmaxScanner.findShortTmaxMillis(body) == 0) {
+        } else if (!isAdmitted && exchange.followsResponse() && tmaxScanner.findShortTmaxMillis(body) == 0) {
             responder.refuseLater(exchange, nowNanos);
         } else if (!isAdmitted) {
             responder.sendNoBid(exchange, NoBidReason.OVERLOAD);

@@ -35,6 +35,11 @@ public abstract class BidExchange {
         return false;
     }
 
+    /** Returns whether the caller may have sent this request because it got a response, as a closed loop does. */
+    public boolean followsResponse() {
+        return true;
+    }
+
     /** Sends status 200 with a copy of the first {@code length} bytes of {@code json}. */
     public final void sendBidResponse(byte[] json, int length) {
         sendResponse(ResponseHead.forBid(), length, json, length);

@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 final class ResponseQueue {
     private static final byte[] NO_BYTES = {};
 
+    /** A request that arrives later than this after a response has not waited for that response. */
+    private static final long MAX_FOLLOW_UP_NANOS = 1_000_000;
+
     private final HttpConnection connection;
     private final BidServer server;
     private final DuplexSocket socket;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(2);
     private boolean isWriteScheduled;
     private boolean isEnding;
+    private long lastWriteNanos = System.nanoTime() - MAX_FOLLOW_UP_NANOS;
 
     ResponseQueue(HttpConnection connection) {
         this.connection = connection;
@@ -79,6 +83,7 @@ final class ResponseQueue {
                 server.flushOutput(socket);
             }
         }
+        lastWriteNanos = System.nanoTime();
         server.flushOutput(socket);
         if (isEnding) {
             closeAfterResponses();
@@ -117,6 +122,11 @@ final class ResponseQueue {
                 }
             }
             return false;
+        }
+
+        @Override
+        public boolean followsResponse() {
+            return getArrivalNanos() - lastWriteNanos < MAX_FOLLOW_UP_NANOS;
         }
 
         @Override

@@ -166,6 +166,27 @@ class BidConnectionTest {
     }
 
     @Test
+    void distinguishesRequestThatWaitedForResponseFromOneOnIdleConnection() throws Exception {
+        RawHttpClient client = startServer(LONG, LONG, LONG);
+        client.sendRequest(formatRequest("time"));
+        Thread.sleep(SHORT);
+        waitForTick();
+        client.write(formatRequest("hold"));
+        auctions.acquire(2);
+        BidExchange first = loop.submit(() -> heldExchanges.remove()).get();
+        assertThat(loop.submit(first::followsResponse).get()).isFalse();
+
+        // The next request arrives before the response leaves, so the result does not depend on timing.
+        client.write(formatRequest("hold"));
+        auctions.acquire();
+        loop.submit(() -> first.sendNoBid(NoBidReason.NO_MATCH)).get();
+        client.readResponse();
+
+        assertThat(loop.submit(() -> heldExchanges.remove().followsResponse()).get())
+                .isTrue();
+    }
+
+    @Test
     void countsFromFirstByteAndNotFromIdlePeriod() throws Exception {
         RawHttpClient client = startServer(LONG, LONG, LONG);
         client.sendRequest(formatRequest("time") + "\r\n");
