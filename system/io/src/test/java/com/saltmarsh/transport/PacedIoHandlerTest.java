@@ -2,9 +2,9 @@ package com.saltmarsh.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.ChannelHandlerContext;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -34,7 +34,8 @@ class PacedIoHandlerTest {
             assertThat(reads.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
 
             sendUntilUnread(peer);
-            assertThat(loop.schedule(() -> {}, 30, TimeUnit.MILLISECONDS).await(30, TimeUnit.SECONDS)).isTrue();
+            assertThat(loop.schedule(() -> {}, 30, TimeUnit.MILLISECONDS).await(30, TimeUnit.SECONDS))
+                    .isTrue();
         }
     }
 

@@ -6,22 +6,28 @@ import com.saltmarsh.os.TimeSlices;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
 /**
  * The CPUs of a node's threads. They apply once the node has started, so that its start can use every CPU.
  *
- * <p>Pinning shortens the latency tail of a busy machine. It is off because a pinned event loop cannot leave a CPU that
+ * <p>A gateway's workers always divide the CPUs, because Linux often wakes two of them on one CPU while another is idle.
+ * See journal/worker-placement.md.
+ *
+ * <p>Pinning the event loop shortens the latency tail of a busy machine. It is off because a pinned event loop cannot leave a CPU that
  * other work takes, so turn it on only for CPUs that nothing else uses. See journal/cpu-placement.md.
  */
 public final class CpuOptions {
     /** The event loop is stopped while the VM thread runs a collector's pause, so its CPU is free for that. */
     private static final Pattern EVENT_LOOP_THREAD = Pattern.compile("(gateway|bidder|wallet)-\\d+-\\d+|VM Thread");
 
-    /** Every bid waits for its worker and the log writer, and after a start for the compilers. */
-    private static final Pattern FOREGROUND_THREAD =
-            Pattern.compile("worker-\\d+-\\d+|receipt-writer|C[12] Compiler.*");
+    /** The group is the worker's number, from 1. */
+    private static final Pattern WORKER_THREAD = Pattern.compile("worker-\\d+-(\\d+)");
+
+    /** Every bid waits for the log writer, and after a start for the compilers. */
+    private static final Pattern FOREGROUND_THREAD = Pattern.compile("receipt-writer|C[12] Compiler.*");
 
     @Option(
             names = "--event-loop-cpus",
@@ -45,6 +51,7 @@ public final class CpuOptions {
     private CpuSet backgroundCpus = CpuSet.EMPTY;
 
     private List<NativeThread> placedThreads = List.of();
+    private int workerCount;
 
     /** Tries each CPU on the calling thread, because a container can forbid one that the machine has. */
     void validate() {
@@ -64,8 +71,9 @@ public final class CpuOptions {
     }
 
     /** A new thread inherits the CPUs of its creator, which may be the event loop, so the threads are listed every second. */
-    void startPlacingThreads() {
-        if (eventLoopCpus.isEmpty() && otherCpus.isEmpty() && backgroundCpus.isEmpty()) {
+    void startPlacingThreads(int workerCount) {
+        this.workerCount = workerCount;
+        if (workerCount < 2 && eventLoopCpus.isEmpty() && otherCpus.isEmpty() && backgroundCpus.isEmpty()) {
             return;
         }
         if (otherCpus.isEmpty()) {
@@ -92,7 +100,20 @@ public final class CpuOptions {
         if (EVENT_LOOP_THREAD.matcher(threadName).matches()) {
             return eventLoopCpus.isEmpty() ? otherCpus : eventLoopCpus;
         }
+        Matcher worker = WORKER_THREAD.matcher(threadName);
+        if (worker.matches()) {
+            return selectWorkerCpus(otherCpus, Integer.parseInt(worker.group(1)) - 1, workerCount);
+        }
         return backgroundCpus.isEmpty() || FOREGROUND_THREAD.matcher(threadName).matches() ? otherCpus : backgroundCpus;
+    }
+
+    /** The shares are disjoint, and leave one CPU without a worker if there are enough. */
+    static CpuSet selectWorkerCpus(CpuSet cpus, int workerIndex, int workerCount) {
+        if (cpus.size() < workerCount) {
+            return cpus;
+        }
+        int cpuCount = Math.max(workerCount, cpus.size() - 1);
+        return cpus.slice(workerIndex * cpuCount / workerCount, (workerIndex + 1) * cpuCount / workerCount);
     }
 
     private static void requireUsable(String optionName, CpuSet cpus) {

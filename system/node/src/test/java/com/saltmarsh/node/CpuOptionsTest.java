@@ -8,11 +8,15 @@ import com.saltmarsh.os.TimeSlices;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 @EnabledOnOs(OS.LINUX)
@@ -44,15 +48,35 @@ class CpuOptionsTest {
         assertThat(readOwnAffinity()).isEqualTo(ALL_CPUS);
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"4-7 | 4 5 6", "0-7 | 0,1 2,3 4,5,6", "1,5,9 | 1 5 9", "2,3 | 2,3 2,3 2,3"})
+    void dividesTheCpusAmongThreeWorkers(String cpus, String expectedShares) {
+        assertThat(IntStream.range(0, 3)
+                        .mapToObj(index -> CpuOptions.selectWorkerCpus(CpuSet.parse(cpus), index, 3)
+                                .toString()))
+                .containsExactly(expectedShares.split(" "));
+    }
+
     public static void main(String[] arguments) throws Exception {
         CpuSet loopCpus = ALL_CPUS.slice(0, 1);
         CpuSet otherCpus = ALL_CPUS.size() == 1 ? ALL_CPUS : ALL_CPUS.subtract(loopCpus);
         EventLoop loop = EventLoops.createLoop("gateway");
         EventLoop laterLoop = EventLoops.createLoop("later");
         Callable<CpuSet> readAffinity = CpuOptionsTest::readOwnAffinity;
+        List<EventLoop> workers = WorkerLoops.createLoops(loop, 3);
+        for (EventLoop worker : workers) {
+            assertThat(worker.submit(readAffinity).get()).isEqualTo(ALL_CPUS);
+        }
         assertThat(loop.submit(readAffinity).get()).isEqualTo(ALL_CPUS);
 
-        parseOptions("--event-loop-cpus=" + loopCpus).startPlacingThreads();
+        parseOptions("--event-loop-cpus=" + loopCpus).startPlacingThreads(workers.size());
+
+        assertThat(workers.getFirst().submit(readAffinity).get())
+                .isEqualTo(CpuOptions.selectWorkerCpus(otherCpus, 0, 2));
+        assertThat(workers.getLast().submit(readAffinity).get())
+                .isEqualTo(CpuOptions.selectWorkerCpus(otherCpus, 1, 2));
 
         assertThat(loop.submit(readAffinity).get()).isEqualTo(loopCpus);
         assertThat(readOwnAffinity()).isEqualTo(otherCpus);
