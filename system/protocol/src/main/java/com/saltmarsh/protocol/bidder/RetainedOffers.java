@@ -10,7 +10,6 @@ import com.saltmarsh.protocol.model.Outcome;
 import com.saltmarsh.protocol.model.RecordQueue;
 import com.saltmarsh.protocol.model.RecoveredReceipt;
 import com.saltmarsh.protocol.model.RetainedOffer;
-import com.saltmarsh.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -31,8 +30,6 @@ final class RetainedOffers {
 
     /** Bounds the step in which a bidder serves a new witness. */
     private static final int MAX_COPY_BYTES = 64 << 10;
-
-    private static final int TYPICAL_OUTCOME_BYTES = 12;
 
     /** What a witness has been sent. */
     static final class Cursor {
@@ -144,7 +141,10 @@ final class RetainedOffers {
             encodedRange = range;
             encodedOffers = offers.getRecords(toIndex(fromSequence), toIndex(cursor.nextSequence))
                     .createCopy();
-            encodedOutcomes = encodeOutcomes(toIndex(fromDecidedSequence), toIndex(cursor.decidedSequence));
+            encodedOutcomes = Outcome.encodeOutcomes(
+                    toIndex(fromDecidedSequence),
+                    toIndex(cursor.decidedSequence),
+                    index -> new Outcome(firstSequence + index, outcomes.getInt(index), timesMillis.getLong(index)));
         }
         return new OfferCopy(
                 encodedOffers,
@@ -154,14 +154,6 @@ final class RetainedOffers {
                 cursor.releasedSequence,
                 logPosition,
                 auctionMillis);
-    }
-
-    private ByteRange encodeOutcomes(int fromIndex, int toIndex) {
-        var output = new WireWriter((toIndex - fromIndex + 1) * TYPICAL_OUTCOME_BYTES);
-        for (int index = fromIndex; index < toIndex; index++) {
-            new Outcome(firstSequence + index, outcomes.getInt(index), timesMillis.getLong(index)).write(output);
-        }
-        return new ByteRange(output.array(), 0, output.size());
     }
 
     /** Returns a message that only empties the witness's copy, or null if that is empty or not all released. A witness that dials again can reach a later connection or incarnation, whose releases say nothing about its stream. */
