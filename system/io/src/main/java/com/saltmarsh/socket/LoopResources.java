@@ -14,10 +14,10 @@ final class LoopResources {
 
     final IoEventLoop loop;
     final SocketReader reader;
-    final StallDetector stalls = new StallDetector(System.nanoTime());
     final byte[] input = new byte[MAX_READ_BYTES];
     final TimestampedReceiver receiver = new TimestampedReceiver(input);
     final ByteBuffer output = ByteBuffer.allocateDirect(MAX_SEND_BYTES);
+    StallDetector stalls = new StallDetector(System.nanoTime());
 
     LoopResources(EventLoop loop) {
         this.loop = (IoEventLoop) loop;

@@ -18,6 +18,14 @@ public final class StallDetector {
         stallEndNanos = nowNanos;
     }
 
+    /** Returns a detector for a loop that has not been ticking, which takes over this one's history. */
+    StallDetector copyDetector() {
+        var copy = new StallDetector(lastTickNanos);
+        copy.stallStartNanos = stallStartNanos;
+        copy.stallEndNanos = stallEndNanos;
+        return copy;
+    }
+
     /** Records that the loop runs. A running loop calls this at least every {@link #TICK_NANOS}. */
     void recordTick(long nowNanos) {
         if (nowNanos - lastTickNanos > MIN_STALL_NANOS) {

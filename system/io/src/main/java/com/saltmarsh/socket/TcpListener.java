@@ -62,7 +62,10 @@ public final class TcpListener implements AutoCloseable {
                 .toList();
         acceptLoop = (IoEventLoop) targets.getFirst().loop();
         registration = acceptLoop.register(acceptor).syncUninterruptibly().getNow();
-        runOnLoop(acceptLoop, () -> registration.submit(EpollIoOps.EPOLLIN));
+        runOnLoop(acceptLoop, () -> {
+            loops.getFirst().startTicks();
+            registration.submit(EpollIoOps.EPOLLIN);
+        });
     }
 
     /** An accepted socket inherits the options, and so has timestamps before it is accepted. */
@@ -130,7 +133,7 @@ public final class TcpListener implements AutoCloseable {
                 selected = loop;
             }
         }
-        selected.submitSocket(accepted);
+        selected.submitSocket(accepted, loops.getFirst().resources.stalls.copyDetector());
     }
 
     /** The connections of one event loop. */
@@ -143,26 +146,43 @@ public final class TcpListener implements AutoCloseable {
         private final Set<TcpSocket> connections = new HashSet<>();
         private final UnaryOperator<DuplexSocket> tlsWrapper;
         private final Consumer<DuplexSocket> initializer;
-        private final Future<?> stallTicks;
+
+        /** Only the accepting loop and those with connections tick, so that an unused loop sleeps. */
+        private @Nullable Future<?> stallTicks;
 
         LoopConnections(Target target, @Nullable SslContext tlsContext) {
             EventLoop loop = target.loop();
             initializer = target.initializer();
             resources = new LoopResources(loop);
             tlsWrapper = tlsContext == null ? UnaryOperator.identity() : TlsSocket.createWrapper(loop, tlsContext);
-            stallTicks = loop.scheduleWithFixedDelay(
+        }
+
+        void startTicks() {
+            stallTicks = resources.loop.scheduleWithFixedDelay(
                     () -> resources.stalls.recordTick(System.nanoTime()),
                     0,
                     StallDetector.TICK_NANOS,
                     TimeUnit.NANOSECONDS);
         }
 
-        void submitSocket(Socket accepted) {
-            count.incrementAndGet();
-            resources.loop.execute(() -> addConnection(accepted));
+        private void stopTicks() {
+            if (stallTicks != null) {
+                stallTicks.cancel(false);
+                stallTicks = null;
+            }
         }
 
-        private void addConnection(Socket accepted) {
+        /** {@code acceptorStalls} covers the time before the socket has a loop. */
+        void submitSocket(Socket accepted, StallDetector acceptorStalls) {
+            count.incrementAndGet();
+            resources.loop.execute(() -> addConnection(accepted, acceptorStalls));
+        }
+
+        private void addConnection(Socket accepted, StallDetector acceptorStalls) {
+            if (stallTicks == null) {
+                resources.stalls = acceptorStalls;
+                startTicks();
+            }
             var connection = new TcpSocket(accepted, resources, this::removeConnection);
             connections.add(connection);
             try {
@@ -178,10 +198,13 @@ public final class TcpListener implements AutoCloseable {
         private void removeConnection(TcpSocket connection) {
             connections.remove(connection);
             count.decrementAndGet();
+            if (connections.isEmpty() && !resources.loop.equals(acceptLoop)) {
+                stopTicks();
+            }
         }
 
         void closeConnections() {
-            stallTicks.cancel(false);
+            stopTicks();
             List.copyOf(connections).forEach(TcpSocket::close);
         }
     }

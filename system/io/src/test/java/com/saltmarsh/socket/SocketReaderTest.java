@@ -28,7 +28,7 @@ class SocketReaderTest {
         var accepts = new Semaphore(0);
         List<Socket> callers = new ArrayList<>();
         try (var listener = new TcpListener(loop, new Address("127.0.0.1", 0), null, socket -> {
-            socket.setListener(new InputRecorder());
+            socket.setListener(new InputListener((firstByte, _) -> inputs.add(firstByte)));
             accepts.release();
         })) {
             for (int index = 0; index < SOCKET_COUNT; index++) {
@@ -58,27 +58,6 @@ class SocketReaderTest {
                 caller.close();
             }
             var _ = loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-        }
-    }
-
-    private final class InputRecorder implements SocketListener {
-        @Override
-        public void onInput(byte[] bytes, int offset, int length, long arrivalNanos) {
-            inputs.add((int) bytes[offset]);
-        }
-
-        @Override
-        public void onInputEnd() {}
-
-        @Override
-        public void onWritable() {}
-
-        @Override
-        public void onClose() {}
-
-        @Override
-        public boolean isOutputDue() {
-            return false;
         }
     }
 }

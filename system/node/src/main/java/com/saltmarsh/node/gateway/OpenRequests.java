@@ -43,6 +43,11 @@ final class OpenRequests {
             requests.set(last.openIndex, last);
         }
         request.openIndex = WorkerRequest.NO_INDEX;
+        if (requests.isEmpty() && timer != null) {
+            // At a low rate, the timer would wake the worker once more for each request.
+            timer.cancel(false);
+            timer = null;
+        }
     }
 
     private void scheduleScan(long dueNanos) {
