@@ -75,6 +75,20 @@ class CommandInputIT {
     }
 
     @Test
+    void readsDatesInTheCampaignsZoneAndListsItsDailyBudget() throws IOException {
+        runCommand("campaign create march --advertiser paced --budget 3100 --bid-cpm 2 --size 300x250 --markup x"
+                        + " --pacing even --daily-budget 150 --time-zone america/new_york --start-time 2099-03-01")
+                .expectSuccess();
+
+        assertThat(runCommand("campaign update march --end-time 2099-03-31 --json")
+                        .expectSuccess())
+                .contains("2099-03-01T05:00:00Z", "2099-04-01T04:00:00Z", "America/New_York", "\"even\"");
+        assertThat(runCommand("campaign list --search march --sort=-pace").expectSuccess())
+                .contains("$0.00 of $150.00")
+                .doesNotContain("sale");
+    }
+
+    @Test
     void prefersTokenVariableToTokenOfDataDirectoryVariable() throws IOException {
         String secret = runCommand("token add viewer --scope read-only").expectSuccess();
         var environment = Map.of("SALTMARSH_DATA_DIR", directory.toString(), "SALTMARSH_ADMIN_TOKEN", secret);
