@@ -1,5 +1,8 @@
 package com.saltmarsh.benchmarks.wallet;
 
+import com.saltmarsh.protocol.model.DailyRow;
+import java.util.Locale;
+import com.saltmarsh.campaign.Pacing;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Connection;
 import com.saltmarsh.protocol.Timeouts;
@@ -22,10 +25,12 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Times the work of the ledger's thread on virtual time, without sockets or Raft, so the load is the same on any CPU.
- * Arguments: cells, campaigns and bids per second.
+ * Arguments: cells, campaigns, bids per second and, optionally, {@code asap} or {@code even}, which gives each campaign a daily budget.
  */
 public final class LedgerCost {
     private static final long COMMIT_NANOS = 5_000_000;
+    /** It limits no bid, so that paced and unpaced runs have the same load. */
+    private static final long DAILY_BUDGET_MICROS = 100_000_000_000_000L;
     private static final int BIDDERS_PER_CELL = 8;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -39,6 +44,7 @@ public final class LedgerCost {
     private final WalletReplica replica;
     private final int campaignCount;
     private long nowNanos;
+    private long startMillis = 1_800_000_000_000L;
     private long term = 1;
     private long appliedIndex;
     private long busyNanos;
@@ -57,7 +63,7 @@ public final class LedgerCost {
 
             @Override
             public long getEpochMillis() {
-                return 1_800_000_000_000L + nowNanos / 1_000_000;
+                return startMillis + nowNanos / 1_000_000;
             }
         };
         replica = new WalletReplica(
@@ -69,12 +75,13 @@ public final class LedgerCost {
 
     public static void main(String[] arguments) {
         new LedgerCost(Integer.parseInt(arguments[1]))
-                .runPhases(Integer.parseInt(arguments[0]), Long.parseLong(arguments[2]));
+                .runPhases(Integer.parseInt(arguments[0]), Long.parseLong(arguments[2]),
+ arguments.length > 3 ? new Pacing(Pacing.Mode.valueOf(arguments[3].toUpperCase(Locale.ROOT)), DAILY_BUDGET_MICROS, Pacing.DEFAULT.timeZone()) : Pacing.DEFAULT);
     }
 
-    private void runPhases(int cellCount, long bidsPerSecond) {
+    private void runPhases(int cellCount, long bidsPerSecond, Pacing pacing) {
         System.out.printf("cells=%d campaigns=%d bids/s=%d%n", cellCount, campaignCount, bidsPerSecond);
-        importCampaigns(cellCount);
+        importCampaigns(cellCount, pacing);
         replica.onLeaderStart(term);
         runFor(10_000);
         measurePhase("open all leases", () -> {
@@ -115,6 +122,10 @@ public final class LedgerCost {
                 runFor(100);
             }
         });
+        measurePhase("2 s of load across midnight", () -> {
+            startMillis += DailyRow.DAY_MILLIS - (startMillis + nowNanos / 1_000_000 + 500) % DailyRow.DAY_MILLIS;
+            runFor(2_000);
+        });
         cells.forEach(cell -> cell.setLoad(0, 0, false));
         runFor(1_000);
         measurePhase("2 s idle", () -> runFor(2_000));
@@ -154,11 +165,11 @@ public final class LedgerCost {
                 (THREADS.getCurrentThreadCpuTime() - encodedNanos) / 1e6);
     }
 
-    private void importCampaigns(int cellCount) {
+    private void importCampaigns(int cellCount, Pacing pacing) {
         List<CampaignChange> changes = SyntheticCell.createCampaigns(campaignCount, cellCount).stream()
-                .map(campaign -> CampaignChange.of(campaign, CampaignChange.ANY_VERSION))
+                .map(campaign -> CampaignChange.of(campaign.withPacing(pacing), CampaignChange.ANY_VERSION))
                 .toList();
-        var _ = replica.applyCommand(++appliedIndex, term, new PutCampaigns(0, 0, changes, "benchmark", 1));
+        var _ = replica.applyCommand(++appliedIndex, term, new PutCampaigns(0, 0, changes, "benchmark", startMillis));
     }
 
     private void addCell() {
