@@ -40,6 +40,11 @@ public final class Schedules {
      */
     private static final int RECOVERY_HORIZON_TTL_COUNT = 2;
 
+    /** A campaign's current schedule, and the most that it permits to be spent. */
+    private record Evaluation(int campaignIndex, Schedule schedule, long limitMicros) {
+        static final Evaluation NONE = new Evaluation(-1, Schedule.NONE, 0);
+    }
+
     private final Accounts accounts;
 
     /** Ends at the last campaign that has a schedule. */
@@ -55,6 +60,9 @@ public final class Schedules {
 
     /** No receipt of the charges in progress is later. */
     private long chargeMillis;
+
+    /** A leader's review reads one campaign's ceiling dozens of times. Each change of a schedule, its inputs or the time resets this. */
+    private Evaluation lastEvaluation = Evaluation.NONE;
 
     Schedules(Accounts accounts, Snapshot snapshot) {
         this.accounts = accounts;
@@ -85,11 +93,27 @@ public final class Schedules {
 
     /** Returns the schedule for the latest day of its zone. */
     Schedule getSchedule(int campaignIndex) {
-        Schedule stored = getStoredSchedule(campaignIndex);
-        return stored.isNone()
-                ? stored
-                : stored.advanceToDay(
-                        getZoneDay(stored), getSpentMicros(campaignIndex), getInDoubtMicros(campaignIndex));
+        return hasSchedule(campaignIndex) ? evaluateSchedule(campaignIndex).schedule() : Schedule.NONE;
+    }
+
+    private Evaluation evaluateSchedule(int campaignIndex) {
+        Evaluation cached = lastEvaluation;
+        if (cached.campaignIndex() == campaignIndex) {
+            return cached;
+        }
+        Schedule stored = schedules.get(campaignIndex);
+        ZoneDay zoneDay = getZoneDay(stored);
+        long spentMicros = getSpentMicros(campaignIndex);
+        long inDoubtMicros = getInDoubtMicros(campaignIndex);
+        Schedule schedule = stored.advanceToDay(zoneDay, spentMicros, inDoubtMicros);
+        var evaluation = new Evaluation(campaignIndex, schedule, schedule.getLimitMicros(zoneDay, timeMillis, spentMicros, inDoubtMicros));
+        lastEvaluation = evaluation;
+        return evaluation;
+    }
+
+    private void putSchedule(int campaignIndex, Schedule schedule) {
+        schedules.set(campaignIndex, schedule);
+        lastEvaluation = Evaluation.NONE;
     }
 
     private ZoneDay getZoneDay(Schedule schedule) {
@@ -106,34 +130,26 @@ public final class Schedules {
 
     /** Returns the most that the campaign's terms permit it to have spent. */
     long getLimitMicros(int campaignIndex) {
-        Schedule schedule = getSchedule(campaignIndex);
-        return schedule.terms().isPaced()
-                ? schedule.getLimitMicros(
-                        getZoneDay(schedule),
-                        timeMillis,
-                        getSpentMicros(campaignIndex),
-                        getInDoubtMicros(campaignIndex))
-                : Long.MAX_VALUE;
+        return hasSchedule(campaignIndex) ? evaluateSchedule(campaignIndex).limitMicros() : Long.MAX_VALUE;
     }
 
     /** Returns the ceiling, which the budget can lower further. */
     long getCeilingMicros(int campaignIndex) {
         Schedule stored = getStoredSchedule(campaignIndex);
-        return stored.terms().isPaced()
-                ? Math.max(stored.boundMicros(), getLimitMicros(campaignIndex))
-                : Long.MAX_VALUE;
+        return stored.isNone() ? Long.MAX_VALUE : Math.max(stored.boundMicros(), evaluateSchedule(campaignIndex).limitMicros());
     }
 
     /** The leader must have reserved the money above {@code ceilingMicros}. */
     void lowerCeiling(int campaignIndex, long ceilingMicros) {
         Schedule stored = getStoredSchedule(campaignIndex);
         if (ceilingMicros < stored.boundMicros()) {
-            schedules.set(campaignIndex, stored.withBoundMicros(ceilingMicros));
+            putSchedule(campaignIndex, stored.withBoundMicros(ceilingMicros));
         }
     }
 
-    void advanceTime(long millis) {
+    void setTime(long millis) {
         timeMillis = millis;
+        lastEvaluation = Evaluation.NONE;
     }
 
     /** Spreads each even campaign's remainder from the lower time. What is released stays released, and no day starts again. */
@@ -146,7 +162,7 @@ public final class Schedules {
                 changeListener.accept(campaignIndex);
             }
         }
-        timeMillis = millis;
+        setTime(millis);
     }
 
     /** Precedes the change of the campaign's budget, if any. {@code editMillis} counts only before the first committed time. */
@@ -189,7 +205,7 @@ public final class Schedules {
         while (schedules.size() <= campaignIndex) {
             schedules.add(Schedule.NONE);
         }
-        schedules.set(campaignIndex, schedule);
+        putSchedule(campaignIndex, schedule);
     }
 
     /**
@@ -207,6 +223,7 @@ public final class Schedules {
                     && day.startMillis() <= minReceiptMillis) {
                 hasFirstDay |= !zoneDays.get(zoneIndex).isKnown();
                 zoneDays.set(zoneIndex, new ZoneDay(day.zoneName(), day.startMillis(), day.endMillis(), timeMillis));
+                lastEvaluation = Evaluation.NONE;
             }
         }
         for (int campaignIndex = 0; hasFirstDay && campaignIndex < schedules.size(); campaignIndex++) {
@@ -259,6 +276,7 @@ public final class Schedules {
         if (schedule != schedules.get(campaignIndex)) {
             schedules.set(campaignIndex, schedule);
         }
+        lastEvaluation = Evaluation.NONE;
     }
 
     long getReleaseMicros(int campaignIndex, long durationMillis) {

@@ -50,7 +50,7 @@ final class TimeRules {
                 leases.getLeases().forEach(lease -> LegacyTimeRules.convertLeaseTimes(lease, stamp.millis()));
             }
             time = stamp;
-            campaigns.getAccounts().getSchedules().advanceTime(stamp.millis());
+            campaigns.getAccounts().getSchedules().setTime(stamp.millis());
         }
         return new Applied();
     }
