@@ -82,3 +82,5 @@ The step at UTC midnight is the copy of the spend column, which also takes 16 by
 - The simulator's check that paced campaigns bid again after faults failed in 3 of 4,000 seeds. The time of the next release named midnight even if no day releases that much, so the leader waited for the rest of a
   batch while a price was available. With real days, that stranded up to two prices in the last minute.
 - No seed broke the daily limit. Seven of eleven mutations fail within 250 seeds. Four survive 1,200 seeds, and `DailyBudgetTest` catches them: the wait for lagging leases, the recovery horizon, the stop after a correction and the day of a pool's charge.
+- Seed 12228, which has no pacing, showed that a single cell spent past each lower budget, so that the edit was undone. Such a cell may hold a whole remainder, and that figure includes
+  its unreported spend. While a decrease is pending, the cells now keep at most three quarters.

@@ -1,7 +1,5 @@
 package com.saltmarsh.benchmarks.wallet;
 
-import com.saltmarsh.protocol.model.DailyRow;
-import java.util.Locale;
 import com.saltmarsh.campaign.Pacing;
 import com.saltmarsh.protocol.Clock;
 import com.saltmarsh.protocol.Connection;
@@ -14,6 +12,7 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.MessageCodec;
+import com.saltmarsh.protocol.model.DailyRow;
 import com.saltmarsh.protocol.model.LeaseTerms.GrantMode;
 import com.saltmarsh.protocol.wallet.WalletReplica;
 import java.lang.management.ManagementFactory;
@@ -21,6 +20,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -31,6 +31,7 @@ public final class LedgerCost {
     private static final long COMMIT_NANOS = 5_000_000;
     /** It limits no bid, so that paced and unpaced runs have the same load. */
     private static final long DAILY_BUDGET_MICROS = 100_000_000_000_000L;
+
     private static final int BIDDERS_PER_CELL = 8;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -75,8 +76,15 @@ public final class LedgerCost {
 
     public static void main(String[] arguments) {
         new LedgerCost(Integer.parseInt(arguments[1]))
-                .runPhases(Integer.parseInt(arguments[0]), Long.parseLong(arguments[2]),
- arguments.length > 3 ? new Pacing(Pacing.Mode.valueOf(arguments[3].toUpperCase(Locale.ROOT)), DAILY_BUDGET_MICROS, Pacing.DEFAULT.timeZone()) : Pacing.DEFAULT);
+                .runPhases(
+                        Integer.parseInt(arguments[0]),
+                        Long.parseLong(arguments[2]),
+                        arguments.length > 3
+                                ? new Pacing(
+                                        Pacing.Mode.valueOf(arguments[3].toUpperCase(Locale.ROOT)),
+                                        DAILY_BUDGET_MICROS,
+                                        Pacing.DEFAULT.timeZone())
+                                : Pacing.DEFAULT);
     }
 
     private void runPhases(int cellCount, long bidsPerSecond, Pacing pacing) {

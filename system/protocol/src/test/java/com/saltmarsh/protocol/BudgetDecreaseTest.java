@@ -24,6 +24,6 @@ class BudgetDecreaseTest {
         wallet.commitAll();
         assertThat(gateway.connection.takeMessages(BudgetNotice.class))
                 .singleElement()
-                .satisfies(notice -> assertThat(notice.recalls()).hasToString("[0=99000]"));
+                .satisfies(notice -> assertThat(notice.recalls()).hasToString("[0=75000]"));
     }
 }

@@ -106,7 +106,8 @@ public final class Schedules {
         long spentMicros = getSpentMicros(campaignIndex);
         long inDoubtMicros = getInDoubtMicros(campaignIndex);
         Schedule schedule = stored.advanceToDay(zoneDay, spentMicros, inDoubtMicros);
-        var evaluation = new Evaluation(campaignIndex, schedule, schedule.getLimitMicros(zoneDay, timeMillis, spentMicros, inDoubtMicros));
+        var evaluation = new Evaluation(
+                campaignIndex, schedule, schedule.getLimitMicros(zoneDay, timeMillis, spentMicros, inDoubtMicros));
         lastEvaluation = evaluation;
         return evaluation;
     }
@@ -136,7 +137,9 @@ public final class Schedules {
     /** Returns the ceiling, which the budget can lower further. */
     long getCeilingMicros(int campaignIndex) {
         Schedule stored = getStoredSchedule(campaignIndex);
-        return stored.isNone() ? Long.MAX_VALUE : Math.max(stored.boundMicros(), evaluateSchedule(campaignIndex).limitMicros());
+        return stored.isNone()
+                ? Long.MAX_VALUE
+                : Math.max(stored.boundMicros(), evaluateSchedule(campaignIndex).limitMicros());
     }
 
     /** The leader must have reserved the money above {@code ceilingMicros}. */
