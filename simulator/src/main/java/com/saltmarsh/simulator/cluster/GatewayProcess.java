@@ -6,6 +6,8 @@ import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;
 import com.saltmarsh.protocol.cell.Delivery;
+import com.saltmarsh.protocol.cell.FundedBatch;
+import com.saltmarsh.protocol.cell.RankedBatch;
 import com.saltmarsh.protocol.cell.RankingPermit;
 import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.LeaseTerms;
@@ -19,9 +21,12 @@ public final class GatewayProcess extends SimulatedProcess {
     /** From a worker's ranking or write until the cell's thread learns of it. */
     private static final long MAX_HANDOVER_NANOS = 200_000;
 
+    private static final long MAX_BATCH_NANOS = 1_500_000;
+
     private final SimulatedReceiptLog log;
     private final Cell cell;
     private final @Nullable Ranker ranker;
+    private final BatchingWorker worker = new BatchingWorker();
     private int unansweredCount;
 
     GatewayProcess(SimulatedCluster cluster, SimulatedNode node) {
@@ -76,8 +81,13 @@ public final class GatewayProcess extends SimulatedProcess {
             return;
         }
         // The index and the money can change before the cell gets the ranking.
-        var checkedCaller = new CheckedCaller(caller, permit.rankRequest(ranker, body));
+        Ranking ranking = permit.rankRequest(ranker, body);
+        var checkedCaller = new CheckedCaller(caller, ranking);
         long arrivalNanos = clock.getNanos();
+        if (RankedBatch.canAdd(ranking, cluster.getConfig().deadline().toNanos()) && !cell.isSampleDue(arrivalNanos)) {
+            worker.addRequest(body, arrivalNanos, checkedCaller);
+            return;
+        }
         scheduler.scheduleAfter(
                 scheduler.getRandom().nextLong(MAX_HANDOVER_NANOS),
                 () -> submitInput(() -> {
@@ -117,6 +127,41 @@ public final class GatewayProcess extends SimulatedProcess {
             scheduler.scheduleAfter(pauseEndNanos - scheduler.getNanos(), () -> runOnWorker(task));
         } else if (isAlive()) {
             task.run();
+        }
+    }
+
+    /** Collects the requests of a random period in one batch. */
+    private final class BatchingWorker implements RankedBatch.Sender {
+        private @Nullable RankedBatch openBatch;
+
+        void addRequest(byte[] body, long arrivalNanos, Caller caller) {
+            if (openBatch == null) {
+                var batch = new RankedBatch(this, 1);
+                openBatch = batch;
+                scheduler.scheduleAfter(scheduler.getRandom().nextLong(MAX_BATCH_NANOS), () -> submitBatch(batch));
+            }
+            openBatch.addRequest(body, arrivalNanos, caller);
+        }
+
+        private void submitBatch(RankedBatch batch) {
+            openBatch = null;
+            submitInput(() -> {
+                unansweredCount += batch.size();
+                cell.onRankedBatches(List.of(batch));
+            });
+        }
+
+        @Override
+        public void deliverBatch(FundedBatch batch) {
+            for (int index = 0; index < batch.size(); index++) {
+                batch.getCaller(index).deliverBids(batch.createDelivery(index));
+            }
+        }
+
+        /** Simulated callers finish their deliveries on the cell's thread. */
+        @Override
+        public void returnBatch(FundedBatch batch) {
+            batch.finish();
         }
     }
 

@@ -3,6 +3,7 @@ package com.saltmarsh.receipt;
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
 import com.saltmarsh.protocol.message.CellMessage.LogRequest;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -104,6 +105,14 @@ final class DiskReceiptLog implements ReceiptLog, AutoCloseable {
     @Override
     public long appendReceipt(Receipt receipt) {
         LogRecord.writeReceipt(receipt, records);
+        return advancePosition();
+    }
+
+    @Override
+    public long appendEncodedReceipt(
+            long streamId, long sequence, int campaignIndex, long priceMicros, long timeMillis, ByteRange encodedIds) {
+        LogRecord.writeReceiptType(records);
+        Receipt.writeEncoded(records, streamId, sequence, campaignIndex, priceMicros, timeMillis, encodedIds);
         return advancePosition();
     }
 

@@ -1,6 +1,8 @@
 package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.node.Halt;
+import com.saltmarsh.protocol.cell.FundedBatch;
+import com.saltmarsh.protocol.cell.RankedBatch;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +10,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -32,8 +33,8 @@ final class CellInbox {
     private final EventLoop loop;
     private final LongSupplier workerWaitNanos;
     private final long maxIntervalNanos;
-    private final Queue<List<WorkerRequest>> batches = new ConcurrentLinkedQueue<>();
-    private final List<Batcher<WorkerRequest>> answerBatchers = new ArrayList<>();
+    private final Queue<CellLink.Handover> handovers = new ConcurrentLinkedQueue<>();
+    private final List<CellLink> links = new ArrayList<>();
     private final Runnable collectTask = Halt.guardTask(this::collectBatches);
 
     /** Whether {@link #collectTask} will run without a further wake-up. */
@@ -41,8 +42,6 @@ final class CellInbox {
 
     /** When the scheduled collection is due. Written before {@link #isScheduled} is set. */
     private volatile long dueNanos;
-
-    private int previousRequestCount;
 
     /** {@code workerWaitNanos} supplies the mean of {@link WorkerAdmission#getAffordableDelayNanos}. */
     CellInbox(CellNode cell, LongSupplier workerWaitNanos) {
@@ -52,16 +51,14 @@ final class CellInbox {
         maxIntervalNanos = Math.min(MAX_INTERVAL_NANOS, cell.getDeadline().toNanos() * 3 / 20);
     }
 
-    /** Returns the batcher of one worker's answers. Call it before the first request. */
-    Batcher<WorkerRequest> createAnswerBatcher(Consumer<List<WorkerRequest>> sender) {
-        var batcher = new Batcher<>(loop, sender);
-        answerBatchers.add(batcher);
-        return batcher;
+    /** Call it before the first request. */
+    void addLink(CellLink link) {
+        links.add(link);
     }
 
-    /** Each element is a new request, or has a {@link WorkerRequest#deliveryResult}. Any thread may call this. */
-    void addBatch(List<WorkerRequest> batch) {
-        batches.add(batch);
+    /** Any thread may call this. */
+    void addHandover(CellLink.Handover handover) {
+        handovers.add(handover);
         scheduleCollection();
     }
 
@@ -82,17 +79,16 @@ final class CellInbox {
     private void collectBatches() {
         // Stored bids must not wait for the auctions of later requests.
         cell.pollIfRequested();
-        answerBatchers.forEach(Batcher::sendBatch);
+        links.forEach(CellLink::sendToWorker);
         long startNanos = System.nanoTime();
-        List<WorkerRequest> requests = takeRequests();
-        cell.submitRequests(requests);
+        boolean hasRequests = submitHandovers();
         long intervalNanos = computeIntervalNanos();
-        if (!requests.isEmpty() && intervalNanos >= MIN_INTERVAL_NANOS) {
+        if (hasRequests && intervalNanos >= MIN_INTERVAL_NANOS) {
             dueNanos = startNanos + intervalNanos;
             var _ = loop.schedule(collectTask, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         } else {
             isScheduled.set(false);
-            if (!batches.isEmpty()) {
+            if (!handovers.isEmpty()) {
                 scheduleCollection();
             }
         }
@@ -103,20 +99,27 @@ final class CellInbox {
         return Math.min(Math.max(WAIT_MULTIPLE * workerWaitNanos.getAsLong(), minIntervalNanos), maxIntervalNanos);
     }
 
-    /** Finishes the deliveries in the waiting batches, and returns their new requests. */
-    private List<WorkerRequest> takeRequests() {
-        List<WorkerRequest> requests = new ArrayList<>(previousRequestCount * 5 / 4);
-        List<WorkerRequest> deliveredRequests = new ArrayList<>(previousRequestCount * 5 / 4);
-        for (int count = batches.size(); count > 0; count--) {
-            List<WorkerRequest> batch = batches.remove();
-            // Each request is in its worker's cache, and this loop is so short that the misses overlap.
-            for (int index = 0; index < batch.size(); index++) {
-                WorkerRequest request = batch.get(index);
+    /** Passes the waiting handovers to the cell, and returns whether they had a new request. */
+    private boolean submitHandovers() {
+        List<WorkerRequest> requests = new ArrayList<>();
+        List<WorkerRequest> deliveredRequests = new ArrayList<>();
+        List<RankedBatch> rankedBatches = new ArrayList<>();
+        List<FundedBatch> returnedBatches = new ArrayList<>();
+        for (int count = handovers.size(); count > 0; count--) {
+            CellLink.Handover handover = handovers.remove();
+            for (int index = 0; index < handover.requests.size(); index++) {
+                WorkerRequest request = handover.requests.get(index);
                 (request.deliveryResult == null ? requests : deliveredRequests).add(request);
             }
+            for (int index = 0; index < handover.fundedBatches.size(); index++) {
+                returnedBatches.add(handover.fundedBatches.get(index));
+            }
+            if (handover.rankedBatch != null) {
+                rankedBatches.add(handover.rankedBatch);
+            }
         }
-        cell.finishDeliveries(deliveredRequests);
-        previousRequestCount = requests.size();
-        return requests;
+        cell.finishDeliveries(returnedBatches, deliveredRequests);
+        cell.submitRequests(rankedBatches, requests);
+        return !requests.isEmpty() || !rankedBatches.isEmpty();
     }
 }

@@ -13,6 +13,8 @@ import com.saltmarsh.protocol.cell.Caller;
 import com.saltmarsh.protocol.cell.Cell;
 import com.saltmarsh.protocol.cell.CellConfig;
 import com.saltmarsh.protocol.cell.EmbeddedState;
+import com.saltmarsh.protocol.cell.FundedBatch;
+import com.saltmarsh.protocol.cell.RankedBatch;
 import com.saltmarsh.protocol.cell.RankingPermit;
 import com.saltmarsh.protocol.cell.ReceiptLog;
 import com.saltmarsh.protocol.message.CellMessage.LogReport;
@@ -115,15 +117,22 @@ public final class CellNode implements AutoCloseable {
     }
 
     /** Only the event loop may call this. */
-    void finishDeliveries(List<WorkerRequest> requests) {
-        for (WorkerRequest request : requests) {
+    void finishDeliveries(List<FundedBatch> batches, List<WorkerRequest> requests) {
+        if (!batches.isEmpty() || !requests.isEmpty()) {
             driver.requestPoll();
+        }
+        batches.forEach(FundedBatch::finish);
+        for (WorkerRequest request : requests) {
             request.getDelivery().finish(Objects.requireNonNull(request.deliveryResult));
         }
     }
 
-    /** Starts the auctions of one batch. Only the event loop may call this. */
-    void submitRequests(List<WorkerRequest> requests) {
+    /** Starts the auctions of one collection. Only the event loop may call this. */
+    void submitRequests(List<RankedBatch> batches, List<WorkerRequest> requests) {
+        if (!batches.isEmpty()) {
+            driver.requestPoll();
+            cell.onRankedBatches(batches);
+        }
         cell.prefetchRequests(requests);
         for (WorkerRequest request : requests) {
             submitRequest(request.body, request.arrivalNanos, request);

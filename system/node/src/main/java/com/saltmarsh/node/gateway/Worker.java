@@ -1,6 +1,5 @@
 package com.saltmarsh.node.gateway;
 
-import com.saltmarsh.node.Halt;
 import com.saltmarsh.node.gateway.http.BidExchange;
 import com.saltmarsh.node.gateway.http.BidHandler;
 import com.saltmarsh.protocol.EventListener;
@@ -8,6 +7,7 @@ import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Ranking;
 import io.netty.channel.EventLoop;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Ranks the requests of one event loop's connections, takes them to the cell's thread, and writes their answers. */
@@ -29,10 +29,7 @@ final class Worker implements BidHandler {
     private final Responder responder;
     private final WorkerRanker ranker;
     private final TmaxScanner tmaxScanner;
-    private final Batcher<WorkerRequest> cellBatcher;
-
-    /** Only the cell's thread uses it. */
-    private final Batcher<WorkerRequest> answerBatcher;
+    private final CellLink link;
 
     Worker(EventLoop loop, WorkerPool pool, EventListener listener) {
         this.loop = loop;
@@ -44,16 +41,13 @@ final class Worker implements BidHandler {
         utilization = new ThreadUtilization(loop);
         ranker = new WorkerRanker(cell, listener);
         tmaxScanner = new TmaxScanner(cell.getDeadline());
-        cellBatcher = new Batcher<>(loop, pool.inbox::addBatch);
+        link = new CellLink(loop, cell, pool.inbox, this::writeAnswers);
         responder = new Responder(
-                loop,
-                deadlineNanos,
-                new BidRenderer(pool.templates, listener),
-                metrics,
-                admission,
-                cellBatcher::addItem);
-        answerBatcher = pool.inbox.createAnswerBatcher(
-                answers -> loop.execute(Halt.guardTask(() -> responder.writeAnswers(answers))));
+                loop, deadlineNanos, new BidRenderer(pool.templates, listener), metrics, admission, link::submitResult);
+    }
+
+    private void writeAnswers(List<WorkerRequest> requests) {
+        responder.writeAnswers(requests);
     }
 
     @Override
@@ -86,10 +80,10 @@ final class Worker implements BidHandler {
     }
 
     private void submitRequest(byte[] body, BidExchange exchange, int tmaxMillis, @Nullable Ranking ranking) {
-        var request = new WorkerRequest(body, exchange, tmaxMillis, ranking, answerBatcher);
+        var request = new WorkerRequest(body, exchange, tmaxMillis, ranking, link);
         request.hasWholeDeadline = tmaxMillis == 0 || tmaxMillis * 1_000_000L >= deadlineNanos;
         responder.addRequest(request, computeExpiryNanos(exchange, tmaxMillis));
-        cellBatcher.addItem(request);
+        link.submitRequest(request);
     }
 
     private long computeExpiryNanos(BidExchange exchange, int tmaxMillis) {

@@ -37,20 +37,15 @@ final class WorkerRequest implements Caller {
 
     private final int tmaxMillis;
     private final @Nullable Ranking ranking;
-    private final Batcher<WorkerRequest> answerBatcher;
+    private final CellLink link;
 
-    WorkerRequest(
-            byte[] body,
-            BidExchange exchange,
-            int tmaxMillis,
-            @Nullable Ranking ranking,
-            Batcher<WorkerRequest> answerBatcher) {
+    WorkerRequest(byte[] body, BidExchange exchange, int tmaxMillis, @Nullable Ranking ranking, CellLink link) {
         this.body = body;
         this.arrivalNanos = exchange.getArrivalNanos();
         this.exchange = exchange;
         this.tmaxMillis = tmaxMillis;
         this.ranking = ranking;
-        this.answerBatcher = answerBatcher;
+        this.link = link;
     }
 
     /** The cell's latest answer must be a delivery. */
@@ -104,6 +99,6 @@ final class WorkerRequest implements Caller {
 
     private void returnAnswer(Object newAnswer) {
         answer = newAnswer;
-        answerBatcher.addItem(this);
+        link.addAnswer(this);
     }
 }

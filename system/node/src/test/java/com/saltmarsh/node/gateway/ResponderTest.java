@@ -104,7 +104,7 @@ class ResponderTest {
     void reportsWriteOnlyOnceTheCallerCanReadTheResponse() throws Exception {
         WorkerRequest request = sendRequest(LONG_MILLIS);
         var responseRead = new CompletableFuture<Boolean>();
-        request.answer = TestDeliveries.createDelivery(request, List.of(BID), getNanosAfter(LONG_MILLIS));
+        request.answer = TestDeliveries.createDelivery(List.of(BID), getNanosAfter(LONG_MILLIS));
         // The blocked loop cannot flush, so the response must have left before the result.
         afterResult = responseRead::join;
         loop.execute(() -> responder.writeAnswers(List.of(request)));
@@ -122,7 +122,7 @@ class ResponderTest {
         WorkerRequest request = sendRequest(LONG_MILLIS);
         List<Bid> bids = List.of(createBid(createDefinition("x").withoutMarkup()));
 
-        answerRequest(request, TestDeliveries.createDelivery(request, bids, getNanosAfter(LONG_MILLIS)));
+        answerRequest(request, TestDeliveries.createDelivery(bids, getNanosAfter(LONG_MILLIS)));
 
         assertThat(client.readResponse().headers().get("X-No-Bid-Reason")).isEqualTo("unavailable");
         assertThat(results).containsExactly(Delivery.Result.DISCARDED);
@@ -133,7 +133,7 @@ class ResponderTest {
         WorkerRequest request = sendRequest(LONG_MILLIS);
         List<Bid> bids = Collections.nCopies(16, createBid(createDefinition("x".repeat(256 << 10))));
 
-        answerRequest(request, TestDeliveries.createDelivery(request, bids, getNanosAfter(LONG_MILLIS)));
+        answerRequest(request, TestDeliveries.createDelivery(bids, getNanosAfter(LONG_MILLIS)));
 
         assertThat(client.readResponse().status()).isEqualTo(400);
         assertThat(results).containsExactly(Delivery.Result.DISCARDED);
@@ -250,7 +250,7 @@ class ResponderTest {
     }
 
     private void deliverBid(WorkerRequest request, long permissionMillis) throws Exception {
-        answerRequest(request, TestDeliveries.createDelivery(request, List.of(BID), getNanosAfter(permissionMillis)));
+        answerRequest(request, TestDeliveries.createDelivery(List.of(BID), getNanosAfter(permissionMillis)));
     }
 
     private void answerRequest(WorkerRequest request, Object answer) throws Exception {

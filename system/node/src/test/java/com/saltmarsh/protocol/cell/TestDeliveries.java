@@ -6,9 +6,12 @@ import java.util.List;
 public final class TestDeliveries {
     private TestDeliveries() {}
 
-    public static Delivery createDelivery(Caller caller, List<Caller.Bid> bids, long expiryNanos) {
-        var request = new PendingRequest(new byte[0], 0, 0, caller);
-        request.requestId = "request";
-        return new Delivery(request, caller, List.of(), bids, expiryNanos, 0, null);
+    public static Delivery createDelivery(List<Caller.Bid> bids, long expiryNanos) {
+        return new Delivery("request", bids, expiryNanos) {
+            @Override
+            public void finish(Result result) {
+                throw new UnsupportedOperationException("the delivery belongs to no cell");
+            }
+        };
     }
 }

@@ -27,12 +27,14 @@ import com.saltmarsh.protocol.message.WitnessMessage.StartCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.StopCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessProbe;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessRequest;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -177,7 +179,7 @@ public final class Bidder implements ProtocolNode {
                 batchMillis = batch.timeMillis();
                 active.onMessage(batch);
                 if (node.isEmbedded() && batch.requests().isEmpty()) {
-                    // No offers follow, and a recovery presumes each offer whose outcome the witnesses lack.
+                    // No offers may follow, and a recovery presumes each offer whose outcome the witnesses lack.
                     active.publisher.sendChanges(/* includeActive= */ true);
                 }
             }
@@ -231,6 +233,19 @@ public final class Bidder implements ProtocolNode {
         }
         endedStreams.clear();
         onAssignment(assignment);
+    }
+
+    /** Returns whether this bidder's next offer would be {@code sequence} of {@code streamId}. */
+    public boolean isNextOffer(long streamId, long sequence) {
+        return stream != null
+                && !stream.isFenced()
+                && getActiveStreamId() == streamId
+                && stream.retainedOffers.getNextSequence() == sequence;
+    }
+
+    /** Retains and publishes, as its next offer, one that the cell of an embedded bidder has funded itself. */
+    public void retainOffer(ByteRange encodedOffer, long timeMillis) {
+        Objects.requireNonNull(stream).retainedOffers.addEncodedOffer(encodedOffer, timeMillis);
     }
 
     private void onAssignment(StreamAssignment assignment) {

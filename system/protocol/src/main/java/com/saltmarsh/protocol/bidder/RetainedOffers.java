@@ -111,6 +111,16 @@ final class RetainedOffers {
 
     void addOffer(String requestId, Offer offer, long timeMillis) {
         offers.addRecord(new RetainedOffer(offer, requestId));
+        addUndecidedOutcome(timeMillis);
+    }
+
+    /** Adds the next offer from the bytes of {@link com.saltmarsh.protocol.model.EncodedOffers#addOffer}. */
+    void addEncodedOffer(ByteRange encodedOffer, long timeMillis) {
+        offers.addEncodedOffer(getNextSequence(), encodedOffer);
+        addUndecidedOutcome(timeMillis);
+    }
+
+    private void addUndecidedOutcome(long timeMillis) {
         outcomes.add(UNDECIDED);
         timesMillis.add(timeMillis);
         auctionMillis = timeMillis;

@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import com.saltmarsh.protocol.model.LeaseTerms;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class ActiveLease {
     final CellAdmission admission;
     final ReceiptRecorder recorder;
     final RequestPipeline pipeline;
+    final BatchPipeline batchPipeline;
     final StreamTable streamTable;
     final WitnessTable witnessTable;
 
@@ -79,6 +81,7 @@ final class ActiveLease {
         admission = new CellAdmission(tuning, router);
         pipeline =
                 new RequestPipeline(deadlineNanos, clock, router, admission, funder, grants, recorder, reporter, log);
+        batchPipeline = new BatchPipeline(clock, pipeline, router, wallet, funder, reporter, log);
         streamTable = new StreamTable(streams, wallet, pipeline, witnessTable, log, tuning, ticker, listener);
         for (int campaignIndex = 0; campaignIndex < catalog.size(); campaignIndex++) {
             if (catalog.getEntry(campaignIndex).revision() != 0) {
@@ -89,6 +92,25 @@ final class ActiveLease {
 
     boolean isServing() {
         return phase == CellPhase.SERVING;
+    }
+
+    private int getInFlightCount() {
+        return pipeline.getInFlightCount() + batchPipeline.getInFlightCount();
+    }
+
+    /** Returns false if each request of {@code batches} must be submitted by itself. */
+    boolean tryStartBatches(List<RankedBatch> batches) {
+        if (embeddedBidder == null || !isServing() || config.terms().durability() == LeaseTerms.Durability.QUORUM) {
+            return false;
+        }
+        prefetcher.prefetchBatches(batches, wallet);
+        return batchPipeline.tryStartBatches(batches, embeddedBidder);
+    }
+
+    void onLogSynced(long position) {
+        log.onSynced(position);
+        batchPipeline.onLogSynced();
+        pipeline.onLogSynced();
     }
 
     boolean isReady() {
@@ -107,6 +129,7 @@ final class ActiveLease {
     /** Stops at once. Later reports can still close the streams whose bidders have not reported. */
     void abortLease(String cause) {
         startDrain();
+        batchPipeline.splitAllBatches();
         pipeline.abortRequests();
         streamTable.endAllStreams(cause, clock.getNanos());
     }
@@ -137,7 +160,7 @@ final class ActiveLease {
                 router.countBlockedStreams(),
                 router.countStreamsLackingPricer(),
                 admission.computeRequiredBidderCount(),
-                pipeline.getInFlightCount(),
+                getInFlightCount(),
                 catalog.getVersion(),
                 reporter.getReportAgeNanos(),
                 Math.max(0, log.getSyncedPosition() - log.getBackedUpPosition()));
@@ -206,6 +229,8 @@ final class ActiveLease {
         long nowNanos = clock.getNanos();
         boolean ticked = ticker.tryTick();
         supersededEntries.setTime(log.getTimeMillis());
+        // The requests of the batches that this splits need this poll's timers.
+        long batchDelayNanos = batchPipeline.advanceBatches(nowNanos);
         long delayNanos = pipeline.runTimers();
         if (embeddedBidder != null && embeddedBidder.deliverMessages()) {
             // Its offers join this poll's sync, and may need grants.
@@ -217,8 +242,10 @@ final class ActiveLease {
                         ticked, router.getSwitchCostNanos(), pipeline::tryAbandonWitnesses, nowNanos));
         log.requestSync(ticked);
         pipeline.sendResponses();
-        long confirmedVersion =
-                pipeline.deliveries.confirmCatalogVersion(exclusionBarrier.findBoundVersion(catalog.getVersion()));
+        long boundVersion = exclusionBarrier.findBoundVersion(catalog.getVersion());
+        long confirmedVersion = Math.min(
+                pipeline.deliveries.confirmCatalogVersion(boundVersion),
+                batchPipeline.confirmCatalogVersion(boundVersion));
         if (ticked) {
             streamTable.endInactiveStreams(config.timeouts().streamTimeout(), nowNanos);
             witnessTable.checkWitnesses();
@@ -229,7 +256,7 @@ final class ActiveLease {
             router.onTick(nowNanos);
             admission.onTick();
         }
-        if (!isServing() && pipeline.getInFlightCount() == 0) {
+        if (!isServing() && getInFlightCount() == 0) {
             streamTable.endAllStreams("the gateway is draining", nowNanos);
         }
         // The responses and the ended streams may have caused retries.
@@ -237,13 +264,17 @@ final class ActiveLease {
         delayNanos = Math.min(
                 delayNanos,
                 streamTable.sendUpdates(
-                        catalog, exclusionBarrier, catalog.getVersion() >= requiredCatalogVersion, nowNanos));
+                        catalog,
+                        exclusionBarrier,
+                        getInFlightCount() > 0,
+                        catalog.getVersion() >= requiredCatalogVersion,
+                        nowNanos));
         witnessTable.setNeedsEmbeddedStream(
                 embeddedBidder != null && isServing() && streamTable.findEmbeddedStream() == null);
         CellPhase reportedPhase = warmingUp && isServing() ? CellPhase.WARMING_UP : phase;
         delayNanos = Math.min(
                 delayNanos,
                 reporter.sendReportIfDue(reportedPhase, confirmedVersion, grants.getLastSendNanos(), nowNanos));
-        return Math.min(delayNanos, ticker.getNanosUntilTick());
+        return Math.min(Math.min(delayNanos, batchDelayNanos), ticker.getNanosUntilTick());
     }
 }

@@ -124,6 +124,11 @@ final class BidderQueue {
         }
     }
 
+    /** Counts work that belongs to no batch toward the utilization. */
+    void addBusyTime(long busyNanos) {
+        tickBusyNanos += busyNanos;
+    }
+
     /** A busy bidder gets larger batches, because the packets and wake-ups of each take time from its auctions. */
     long getBatchWorkLimitNanos() {
         return (long) (tuning.maxBatchWorkNanos() * (1 + Math.min(1, utilization)));

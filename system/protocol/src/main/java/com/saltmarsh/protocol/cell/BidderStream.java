@@ -97,6 +97,7 @@ final class BidderStream {
     private long lastWorkNanos;
 
     private long lastUpdateNanos;
+    private boolean isUpdateDue;
     private int silentTickCount;
 
     BidderStream(long firstStreamId, LeaseLog log, WitnessPolicy witnessPolicy, GatewayTuning tuning) {
@@ -187,6 +188,7 @@ final class BidderStream {
         batchBytes = 0;
         batchWeight = 0;
         grantTimeoutNanos = 0;
+        isUpdateDue = false;
     }
 
     int getDispatchCount() {
@@ -264,10 +266,36 @@ final class BidderStream {
     }
 
     PendingOffer addOffer(Offer offer) {
-        var pending = new PendingOffer(this, offer);
+        var pending = new PendingOffer(this, chain.current, offer);
         pending.offerStream.unreported.addOffer(pending);
         pending.offerStream.undecidedOfferCount++;
         return pending;
+    }
+
+    /** Adds offers that the bidder has retained without a request. It gets its update in the next poll all the same. */
+    void addBatch(FundedBatch batch, long nowNanos) {
+        batch.offerStream.unreported.addBatch(batch);
+        batch.offerStream.undecidedOfferCount += batch.size();
+        batch.offerStream.witnesses.onOffers(batch.getLastSequence() + 1, nowNanos);
+        isUpdateDue = true;
+    }
+
+    /** Returns whether the next batch must leave now, with or without requests, so that outcomes travel with new offers. */
+    boolean isUpdateDue() {
+        return isUpdateDue;
+    }
+
+    void recordSentBatch(FundedBatch batch) {
+        batch.offerStream.undecidedOfferCount -= batch.size();
+        batch.outcomePosition = log.appendSentOutcomes(batch.offerStream.id, batch.firstSequence, batch.size());
+        for (int index = 0; index < batch.size(); index++) {
+            outcomes.add(new Outcome(batch.firstSequence + index, 0, batch.timeMillis));
+        }
+    }
+
+    /** Returns whether the loss of the gateway could leave too few nodes that can report an offer of {@code offerStream}. */
+    boolean lacksCopies(OfferStream offerStream) {
+        return isIsolated || offerStream.witnesses.isBelowFloor;
     }
 
     /** Records that a funded offer is sent, or that an unfunded one is void. */

@@ -31,14 +31,19 @@ final class CascadeDetector {
         this.ticker = ticker;
     }
 
-    /** Returns whether the offer with {@code candidates} continues a burst. */
-    boolean detectBurst(List<Candidate> candidates, boolean isBidderFunded) {
-        if (candidates.getFirst().campaignIndex() != campaignIndex) {
-            campaignIndex = candidates.getFirst().campaignIndex();
+    /** Counts an offer whose winner is {@code winnerIndex}. {@link #detectBurst} does that itself. */
+    void countOffer(int winnerIndex) {
+        if (winnerIndex != campaignIndex) {
+            campaignIndex = winnerIndex;
             offerCount = 0;
             markedCandidateCount = 0;
         }
         offerCount = Math.min(offerCount + 1, BURST_OFFER_COUNT);
+    }
+
+    /** Returns whether the offer with {@code candidates} continues a burst. */
+    boolean detectBurst(List<Candidate> candidates, boolean isBidderFunded) {
+        countOffer(candidates.getFirst().campaignIndex());
         if (offerCount < BURST_OFFER_COUNT || isBidderFunded) {
             return false;
         }

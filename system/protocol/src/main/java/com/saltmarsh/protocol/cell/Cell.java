@@ -103,6 +103,17 @@ public final class Cell implements ProtocolNode {
         }
     }
 
+    /** Has the effect of {@link #onRequest} for each request of {@code batches}, at a fraction of the cost. */
+    public void onRankedBatches(List<RankedBatch> batches) {
+        if (lease == null || !lease.tryStartBatches(batches)) {
+            for (RankedBatch batch : batches) {
+                for (int index = 0; index < batch.size(); index++) {
+                    onRequest(batch.getBody(index), batch.getArrivalNanos(index), batch.getCaller(index));
+                }
+            }
+        }
+    }
+
     @Override
     public void onMessage(Connection connection, Message message) {
         if (embeddedBidder != null && embeddedBidder.tryAcceptMessage(connection, message)) {
@@ -297,8 +308,7 @@ public final class Cell implements ProtocolNode {
     public void onLogSynced(long leaseId, long position) {
         ActiveLease current = findLease(leaseId);
         if (current != null) {
-            current.log.onSynced(position);
-            current.pipeline.onLogSynced();
+            current.onLogSynced(position);
         }
     }
 

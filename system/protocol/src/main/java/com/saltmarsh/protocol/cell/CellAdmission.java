@@ -33,13 +33,18 @@ final class CellAdmission {
         return isAdmitted;
     }
 
+    /** Adds {@code requestCount} requests to the mean wait. */
+    void recordWaits(long totalWaitNanos, int requestCount) {
+        tickWaitNanos += totalWaitNanos;
+        tickRequestCount += requestCount;
+    }
+
     private boolean hasTime(PendingRequest request, long nowNanos) {
         Forecast forecast = router.forecastRequest(request, nowNanos);
         long ageNanos = nowNanos - request.arrivalNanos;
         long waitNanos = ageNanos + forecast.queueNanos;
         long totalWaitNanos = waitNanos + forecast.excessDelayNanos;
-        tickWaitNanos += Math.min(totalWaitNanos, tuning.deadlineNanos());
-        tickRequestCount++;
+        recordWaits(Math.min(totalWaitNanos, tuning.deadlineNanos()), 1);
         long timeoutNanos = request.cutoffNanos - request.arrivalNanos;
         if (ageNanos >= timeoutNanos) {
             return false;

@@ -6,7 +6,7 @@ import java.util.List;
  * The permission to write one response with bids. Its offers have no outcome until {@link #finish}, so a crash in
  * between presumes them. Any thread may read the public fields.
  */
-public final class Delivery {
+public abstract class Delivery {
     /** What became of the response. */
     public enum Result {
         /** The socket has it, so the bids are charged. */
@@ -23,35 +23,26 @@ public final class Delivery {
     /** The write must start before this time of the cell's clock. */
     public final long expiryNanos;
 
-    final PendingRequest request;
-    final Caller caller;
-    final List<PendingOffer> offers;
-
-    /** The catalog version against which the bids were checked. */
-    final long catalogVersion;
-
-    private final DeliveryTracker tracker;
-
-    Delivery(
-            PendingRequest request,
-            Caller caller,
-            List<PendingOffer> offers,
-            List<Caller.Bid> bids,
-            long expiryNanos,
-            long catalogVersion,
-            DeliveryTracker tracker) {
-        this.requestId = request.requestId;
-        this.request = request;
-        this.caller = caller;
-        this.offers = offers;
+    Delivery(String requestId, List<Caller.Bid> bids, long expiryNanos) {
+        this.requestId = requestId;
         this.bids = bids;
         this.expiryNanos = expiryNanos;
-        this.catalogVersion = catalogVersion;
-        this.tracker = tracker;
     }
 
-    /** Call it once, on the cell's thread. The cell's next poll records the outcomes, unless the lease has been closed. */
-    public void finish(Result result) {
-        tracker.onFinished(this, result);
+    /** Returns whether it belongs to a {@link FundedBatch}, so that the worker can finish it on its own thread. */
+    public boolean isPartOfBatch() {
+        return false;
+    }
+
+    /**
+     * Call it once, and on the cell's thread unless it {@link #isPartOfBatch}. The cell's next poll after that, or after the
+     * batch's return, records the outcomes, unless the lease has been closed.
+     */
+    public abstract void finish(Result result);
+
+    final void requireOpen(boolean isOpen) {
+        if (!isOpen) {
+            throw new IllegalStateException("the delivery of requestId=%s was finished twice".formatted(requestId));
+        }
     }
 }

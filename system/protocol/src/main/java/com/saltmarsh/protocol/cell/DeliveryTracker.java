@@ -13,14 +13,41 @@ final class DeliveryTracker {
      */
     static final long MAX_DELIVERY_NANOS = 10_000_000;
 
+    private final class RequestDelivery extends Delivery {
+        final PendingRequest request;
+        final Caller caller;
+        final List<PendingOffer> offers;
+
+        /** The catalog version against which the bids were checked. */
+        final long checkedVersion = catalogVersion;
+
+        RequestDelivery(
+                PendingRequest request,
+                Caller caller,
+                List<PendingOffer> offers,
+                List<Caller.Bid> bids,
+                long expiryNanos) {
+            super(request.requestId, bids, expiryNanos);
+            this.request = request;
+            this.caller = caller;
+            this.offers = offers;
+        }
+
+        @Override
+        public void finish(Result result) {
+            requireOpen(isOpen(this));
+            onFinished(this, result);
+        }
+    }
+
     private final Clock clock;
     private final OfferFunder funder;
     private final SpendReporter reporter;
 
     /** In the order of their start, from the oldest whose outcomes are not recorded. */
-    private final ArrayDeque<Delivery> startedDeliveries = new ArrayDeque<>();
+    private final ArrayDeque<RequestDelivery> startedDeliveries = new ArrayDeque<>();
 
-    private final ArrayDeque<Delivery> finishedDeliveries = new ArrayDeque<>();
+    private final ArrayDeque<RequestDelivery> finishedDeliveries = new ArrayDeque<>();
 
     /** The result of each of {@link #finishedDeliveries}. */
     private final ArrayDeque<Delivery.Result> results = new ArrayDeque<>();
@@ -45,22 +72,15 @@ final class DeliveryTracker {
      */
     long confirmCatalogVersion(long latestVersion) {
         catalogVersion = latestVersion;
-        return startedDeliveries.isEmpty() ? latestVersion : startedDeliveries.getFirst().catalogVersion;
+        return startedDeliveries.isEmpty() ? latestVersion : startedDeliveries.getFirst().checkedVersion;
     }
 
     /** {@code request} must count as answered, and its {@code offers} must have passed every check just now. */
     void startDelivery(
             PendingRequest request, Caller caller, List<PendingOffer> offers, List<Caller.Bid> bids, long nowNanos) {
         long remainingNanos =
-                Math.min(request.getBidDeadlineNanos() - nowNanos, reporter.getLeaseExpiryNanos() - nowNanos);
-        var delivery = new Delivery(
-                request,
-                caller,
-                offers,
-                bids,
-                nowNanos + Math.min(remainingNanos, MAX_DELIVERY_NANOS),
-                catalogVersion,
-                this);
+                Math.min(request.getBidDeadlineNanos() - nowNanos, computeExpiryNanos(nowNanos) - nowNanos);
+        var delivery = new RequestDelivery(request, caller, offers, bids, nowNanos + remainingNanos);
         for (int index = 0; index < offers.size(); index++) {
             PendingOffer pending = offers.get(index);
             if (!pending.decided) {
@@ -74,11 +94,20 @@ final class DeliveryTracker {
         caller.deliverBids(delivery);
     }
 
-    void onFinished(Delivery delivery, Delivery.Result result) {
-        if (!isOpen(delivery)) {
-            throw new IllegalStateException(
-                    "the delivery of requestId=%s was finished twice".formatted(delivery.requestId));
-        }
+    /** Returns until when the checks of a bid that are made now count, whatever its request's deadline. */
+    long computeExpiryNanos(long nowNanos) {
+        return nowNanos + Math.min(reporter.getLeaseExpiryNanos() - nowNanos, MAX_DELIVERY_NANOS);
+    }
+
+    /** Applies the result of a delivery that was part of a {@link FundedBatch}, and marks {@code request} as answered. */
+    void addFinishedDelivery(PendingRequest request, Delivery.Result result) {
+        List<PendingOffer> offers = request.offers;
+        List<Caller.Bid> bids = request.listBids();
+        openCount++;
+        onFinished(new RequestDelivery(request, request.takeCaller(), offers, bids, 0), result);
+    }
+
+    private void onFinished(RequestDelivery delivery, Delivery.Result result) {
         delivery.request.openDelivery = null;
         // A closed lease is never polled again, so the answer cannot wait for recordOutcomes.
         boolean isAbandoned = isAborted && result == Delivery.Result.EXPIRED;
@@ -89,12 +118,12 @@ final class DeliveryTracker {
         results.add(isAbandoned ? Delivery.Result.DISCARDED : result);
     }
 
-    private static boolean isOpen(Delivery delivery) {
+    private static boolean isOpen(RequestDelivery delivery) {
         return delivery.equals(delivery.request.openDelivery);
     }
 
     void recordOutcomes() {
-        for (Delivery delivery; (delivery = finishedDeliveries.poll()) != null; ) {
+        for (RequestDelivery delivery; (delivery = finishedDeliveries.poll()) != null; ) {
             openCount--;
             switch (results.remove()) {
                 case WRITTEN -> recordSentOffers(delivery.offers);
@@ -113,7 +142,7 @@ final class DeliveryTracker {
         recordOutcomes();
     }
 
-    private void renewDelivery(Delivery expired) {
+    private void renewDelivery(RequestDelivery expired) {
         long nowNanos = clock.getNanos();
         if (!expired.request.hasTimeForBid(nowNanos)) {
             voidOffers(expired.offers);

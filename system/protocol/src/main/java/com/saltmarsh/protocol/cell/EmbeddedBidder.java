@@ -10,6 +10,7 @@ import com.saltmarsh.protocol.message.BidderMessage.StreamAssignment;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyRequest;
+import com.saltmarsh.protocol.model.ByteRange;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
@@ -80,6 +81,17 @@ final class EmbeddedBidder {
     /** The cell must have closed the connection of the previous stream. */
     void startStream(long leaseId, long streamId) {
         bidder.startEmbeddedStream(new StreamAssignment(leaseId, streamId, gatewayAddress));
+    }
+
+    /** Returns whether the cell has every offer of the bidder, and the next one belongs to the current stream of {@code chain}. */
+    boolean isInStep(StreamChain chain) {
+        return !chain.switching && bidder.isNextOffer(chain.current.id, chain.current.unreported.getNextSequence());
+    }
+
+    /** See {@link Bidder#retainOffer}. The bidder must be {@link #isInStep}. */
+    void retainOffer(ByteRange encodedOffer, long timeMillis) {
+        auctionCount++;
+        bidder.retainOffer(encodedOffer, timeMillis);
     }
 
     /** Returns false if {@code message} is not from a witness of this bidder. */

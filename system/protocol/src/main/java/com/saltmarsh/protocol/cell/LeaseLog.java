@@ -2,6 +2,7 @@ package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.LedgerClock;
 import com.saltmarsh.protocol.Ticker;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Receipt;
 import java.time.Duration;
 
@@ -47,6 +48,24 @@ final class LeaseLog {
         lastReceiptMillis = receipt.timeMillis();
         appendedPosition = log.appendReceipt(receipt);
         receiptPosition = appendedPosition;
+        return appendedPosition;
+    }
+
+    /** See {@link ReceiptLog#appendEncodedReceipt}. */
+    long appendReceipt(
+            long streamId, long sequence, int campaignIndex, long priceMicros, long timeMillis, ByteRange encodedIds) {
+        lastReceiptMillis = timeMillis;
+        appendedPosition =
+                log.appendEncodedReceipt(streamId, sequence, campaignIndex, priceMicros, timeMillis, encodedIds);
+        receiptPosition = appendedPosition;
+        return appendedPosition;
+    }
+
+    /** Appends the outcomes of {@code count} sent offers from {@code firstSequence} on, and returns the last position. */
+    long appendSentOutcomes(long streamId, long firstSequence, int count) {
+        for (int index = 0; index < count; index++) {
+            appendedPosition = log.appendOutcome(streamId, firstSequence + index, true);
+        }
         return appendedPosition;
     }
 

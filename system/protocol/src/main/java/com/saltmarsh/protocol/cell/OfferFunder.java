@@ -68,6 +68,22 @@ final class OfferFunder {
         }
     }
 
+    /** Debits the cell's slice for a winner without runners-up. Returns null, and changes nothing, unless that is all it needs. */
+    @Nullable
+    CellAccount tryFundWinner(BidderSlices embedded, int campaignIndex, long revision, long priceMicros) {
+        CellAccount account = wallet.findAccount(campaignIndex);
+        if (account == null
+                || account.revision != revision
+                || priceMicros > Math.min(account.maxPriceMicros, account.heldMicros - account.reservedMicros)
+                || account.unusedGrantMicros > 0) {
+            return null;
+        }
+        cascadeDetector.countOffer(campaignIndex);
+        wallet.debitForEmbeddedBidder(embedded, account, priceMicros);
+        wallet.addDemand(account, priceMicros);
+        return account;
+    }
+
     private boolean needsGrant(PendingOffer pending, int localIndex) {
         // Paying for a candidate that the bidder has asked for leaves a grant unused, which the wallet counts as spent.
         boolean isRequested = wallet.canAwaitRecall && localIndex < pending.unansweredCount;

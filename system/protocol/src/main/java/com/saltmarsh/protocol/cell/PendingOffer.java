@@ -11,7 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An offer from its arrival at the gateway until two nodes have its outcome. */
-final class PendingOffer {
+final class PendingOffer implements UnreportedEntry {
     /** The money that is set aside for the offer. */
     record Funding(
             CellAccount account, CatalogEntry campaign, int candidateIndex, long priceMicros, FundingSource source) {}
@@ -45,12 +45,44 @@ final class PendingOffer {
 
     long outcomePosition;
 
-    PendingOffer(BidderStream stream, Offer offer) {
+    PendingOffer(BidderStream stream, OfferStream offerStream, Offer offer) {
         this.stream = stream;
-        this.offerStream = stream.chain.current;
+        this.offerStream = offerStream;
         this.offer = offer;
         this.awaitingGrant = offer.requestedCount() > 0;
         this.unansweredCount = offer.requestedCount();
+    }
+
+    @Override
+    public int size() {
+        return 1;
+    }
+
+    @Override
+    public boolean isDecided() {
+        return decided;
+    }
+
+    @Override
+    public long getOutcomePosition() {
+        return outcomePosition;
+    }
+
+    @Override
+    public long getFirstReceiptPosition() {
+        return receiptPosition;
+    }
+
+    @Override
+    public long findOldestUndecidedMillis() {
+        return decided || receipt == null ? Long.MAX_VALUE : receipt.timeMillis();
+    }
+
+    @Override
+    public void collectSentBids(List<Receipt> sentBids) {
+        if (funding != null) {
+            sentBids.add(Objects.requireNonNull(receipt));
+        }
     }
 
     OfferCopies getCopies() {
@@ -61,9 +93,9 @@ final class PendingOffer {
         return getCopies().isWitnessed(offer.sequence());
     }
 
-    /** Returns whether the loss of the gateway could leave too few nodes that can report the offer. */
+    /** See {@link BidderStream#lacksCopies}. */
     boolean lacksCopies() {
-        return stream.isIsolated || offerStream.witnesses.isBelowFloor;
+        return stream.lacksCopies(offerStream);
     }
 
     List<Candidate> listRequestedCandidates() {

@@ -1,6 +1,7 @@
 package com.saltmarsh.protocol.cell;
 
 import com.saltmarsh.protocol.message.CellMessage.LogRequest;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.CopyFloor;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Receipt;
@@ -17,6 +18,13 @@ public interface ReceiptLog {
 
     /** Returns the position of the new record. */
     long appendReceipt(Receipt receipt);
+
+    /** Has the effect of {@link #appendReceipt}. See {@link Receipt#writeEncoded}. */
+    default long appendEncodedReceipt(
+            long streamId, long sequence, int campaignIndex, long priceMicros, long timeMillis, ByteRange encodedIds) {
+        return appendReceipt(
+                Receipt.createFromEncoded(streamId, sequence, campaignIndex, priceMicros, timeMillis, encodedIds));
+    }
 
     /** Records whether the bid of an earlier receipt was sent, and returns the position of the new record. */
     long appendOutcome(long streamId, long sequence, boolean sent);

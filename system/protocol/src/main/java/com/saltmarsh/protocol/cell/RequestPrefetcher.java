@@ -1,5 +1,6 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Ranking;
 import java.util.List;
 
@@ -21,6 +22,24 @@ final class RequestPrefetcher {
         impressions = new Ranking.Impression[callers.size()];
         campaignIndexes = new int[callers.size()];
         checksum = loadRankings(callers) + loadWinners() + loadSlices(embeddedSlices) + loadAccounts(wallet);
+    }
+
+    void prefetchBatches(List<RankedBatch> batches, CellWallet wallet) {
+        count = 0;
+        for (RankedBatch batch : batches) {
+            count += batch.size();
+        }
+        campaignIndexes = new int[count];
+        long sum = 0;
+        int position = 0;
+        for (RankedBatch batch : batches) {
+            for (int index = 0; index < batch.size(); index++) {
+                campaignIndexes[position++] = batch.getCampaignIndex(index);
+                ByteRange offer = batch.getEncodedOffer(index);
+                sum += offer.array()[offer.offset()] + offer.array()[offer.offset() + offer.length()];
+            }
+        }
+        checksum = sum + loadAccounts(wallet);
     }
 
     private long loadRankings(List<? extends Caller> callers) {

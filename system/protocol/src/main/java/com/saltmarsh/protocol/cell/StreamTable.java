@@ -170,9 +170,14 @@ final class StreamTable {
     }
 
     /** Sends catalog deltas and due updates, and returns the delay until the next update. */
-    long sendUpdates(Catalog catalog, ExclusionBarrier exclusionBarrier, boolean catalogLoaded, long nowNanos) {
+    long sendUpdates(
+            Catalog catalog,
+            ExclusionBarrier exclusionBarrier,
+            boolean hasRequests,
+            boolean catalogLoaded,
+            long nowNanos) {
         long delayNanos = Long.MAX_VALUE;
-        if (pipeline.getInFlightCount() > 0) {
+        if (hasRequests) {
             busyUntilNanos = ticker.getRunningNanos() + BUSY_PERIOD_NANOS;
         }
         boolean isBusy = ticker.getRunningNanos() < busyUntilNanos;

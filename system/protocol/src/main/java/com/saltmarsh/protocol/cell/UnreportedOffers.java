@@ -9,7 +9,7 @@ import com.saltmarsh.protocol.model.Receipt;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The offers of one stream that the wallet has not been told about, and the point up to which the bidder may forget. */
 final class UnreportedOffers {
@@ -20,13 +20,14 @@ final class UnreportedOffers {
 
     private final long streamId;
     private final LeaseLog log;
-    private final ArrayDeque<PendingOffer> offers = new ArrayDeque<>();
+    private final ArrayDeque<UnreportedEntry> entries = new ArrayDeque<>();
     private final ArrayDeque<Checkpoint> committedCheckpoints = new ArrayDeque<>();
 
     // The spend of the unreported offers below summedSequence. Summing early spares a collection from copying them.
     private Amounts sliceSpend = new Amounts();
     private Amounts grantSpend = new Amounts();
     private final List<Long> voidSequences = new ArrayList<>();
+    private long nextSequence;
     private long summedSequence;
     private long summedPosition;
 
@@ -52,16 +53,39 @@ final class UnreportedOffers {
 
     /** Starts a successor stream. The ledger sees the sequences of its predecessors as void offers. */
     void skipOffers(long firstSequence) {
+        nextSequence = firstSequence;
         summedSequence = firstSequence;
         releasedSequence = firstSequence;
     }
 
+    long getNextSequence() {
+        return nextSequence;
+    }
+
     void addOffer(PendingOffer pending) {
-        if (pending.offer.sequence() != summedSequence + offers.size()) {
-            throw new InvariantViolation("streamId=%d: sequence=%d, expected %d"
-                    .formatted(streamId, pending.offer.sequence(), summedSequence + offers.size()));
+        addEntry(pending, pending.offer.sequence(), 1);
+    }
+
+    void addBatch(FundedBatch batch) {
+        addEntry(batch, batch.firstSequence, batch.size());
+    }
+
+    private void addEntry(UnreportedEntry entry, long sequence, int offerCount) {
+        if (sequence != nextSequence) {
+            throw new InvariantViolation(
+                    "streamId=%d: sequence=%d, expected %d".formatted(streamId, sequence, nextSequence));
         }
-        offers.add(pending);
+        nextSequence += offerCount;
+        entries.add(entry);
+    }
+
+    /** Returns the oldest entry, after replacing a split batch by its offers; null if there is none. */
+    private @Nullable UnreportedEntry peekEntry() {
+        if (entries.peekFirst() instanceof FundedBatch batch && batch.splitOffers != null) {
+            entries.remove();
+            batch.splitOffers.reversed().forEach(entries::addFirst);
+        }
+        return entries.peekFirst();
     }
 
     void onSent(long sequence) {
@@ -81,7 +105,7 @@ final class UnreportedOffers {
     StreamRange takeRange(boolean streamEnded, boolean quorumDurability, long nowNanos) {
         sumReplicatedOffers();
         List<Receipt> unsyncedBids = log.isStalled() || isReplicationOverdue(nowNanos) ? sumDecidedOffers() : List.of();
-        boolean closed = streamEnded && offers.isEmpty() && summedPosition <= log.getBackedUpPosition();
+        boolean closed = streamEnded && entries.isEmpty() && summedPosition <= log.getBackedUpPosition();
         var range = new StreamRange(
                 streamId,
                 reportedSequence,
@@ -101,8 +125,8 @@ final class UnreportedOffers {
     }
 
     private boolean isReplicationOverdue(long nowNanos) {
-        PendingOffer oldest = offers.peekFirst();
-        if (oldest == null || !oldest.decided || oldest.outcomePosition > log.getSyncedPosition()) {
+        UnreportedEntry oldest = peekEntry();
+        if (oldest == null || !oldest.isDecided() || oldest.getOutcomePosition() > log.getSyncedPosition()) {
             return false;
         }
         if (blockedSequence != summedSequence) {
@@ -118,12 +142,11 @@ final class UnreportedOffers {
      */
     private List<Receipt> sumDecidedOffers() {
         List<Receipt> sentBids = new ArrayList<>();
-        while (!offers.isEmpty() && offers.getFirst().decided) {
-            PendingOffer pending = offers.getFirst();
-            if (pending.funding != null && !isOutcomeReplicated(pending)) {
-                sentBids.add(Objects.requireNonNull(pending.receipt));
+        for (UnreportedEntry entry; (entry = peekEntry()) != null && entry.isDecided(); ) {
+            if (!isOutcomeReplicated(entry)) {
+                entry.collectSentBids(sentBids);
             }
-            sumOldestOffer();
+            sumOldestEntry();
         }
         return sentBids;
     }
@@ -134,23 +157,30 @@ final class UnreportedOffers {
     }
 
     private void sumReplicatedOffers() {
-        while (!offers.isEmpty() && isOutcomeReplicated(offers.getFirst())) {
-            sumOldestOffer();
+        for (UnreportedEntry entry; (entry = peekEntry()) != null && isOutcomeReplicated(entry); ) {
+            sumOldestEntry();
         }
     }
 
     /** The ledger must stay reconcilable with the receipts, so an outcome is reported only once two nodes have it. */
-    private boolean isOutcomeReplicated(PendingOffer pending) {
-        long storedPosition = summedSequence < acknowledgedSequence
+    private boolean isOutcomeReplicated(UnreportedEntry oldest) {
+        long storedPosition = summedSequence + oldest.size() <= acknowledgedSequence
                 ? Math.max(log.getSyncedPosition(), log.getBackedUpPosition())
                 : log.getBackedUpPosition();
-        return pending.decided && pending.outcomePosition <= storedPosition;
+        return oldest.isDecided() && oldest.getOutcomePosition() <= storedPosition;
     }
 
-    private void sumOldestOffer() {
-        PendingOffer pending = offers.remove();
-        summedSequence++;
-        summedPosition = Math.max(summedPosition, pending.outcomePosition);
+    private void sumOldestEntry() {
+        UnreportedEntry entry = entries.remove();
+        summedSequence += entry.size();
+        summedPosition = Math.max(summedPosition, entry.getOutcomePosition());
+        switch (entry) {
+            case FundedBatch batch -> batch.addSpend(sliceSpend);
+            case PendingOffer pending -> sumOffer(pending);
+        }
+    }
+
+    private void sumOffer(PendingOffer pending) {
         PendingOffer.Funding funding = pending.funding;
         if (funding != null) {
             (funding.source() == FundingSource.ON_DEMAND ? grantSpend : sliceSpend)
@@ -177,7 +207,7 @@ final class UnreportedOffers {
     }
 
     long countRetainedOffers() {
-        return summedSequence + offers.size() - releasedSequence;
+        return nextSequence - releasedSequence;
     }
 
     /** Remembers the bids that have been sent so far, for {@link #isBarrierReported}. */
@@ -188,10 +218,8 @@ final class UnreportedOffers {
     /** Returns the earliest time of an undecided offer's receipt, or {@link Long#MAX_VALUE}. */
     long findOldestUndecidedMillis() {
         long timeMillis = Long.MAX_VALUE;
-        for (PendingOffer pending : offers) {
-            if (!pending.decided && pending.receipt != null) {
-                timeMillis = Math.min(timeMillis, pending.receipt.timeMillis());
-            }
+        for (UnreportedEntry entry : entries) {
+            timeMillis = Math.min(timeMillis, entry.findOldestUndecidedMillis());
         }
         return timeMillis;
     }
@@ -203,16 +231,20 @@ final class UnreportedOffers {
     /** Returns a synced log position that precedes every unreported receipt. */
     long findReplayPosition() {
         long position = log.getSyncedPosition();
-        for (PendingOffer pending : offers) {
-            if (pending.receiptPosition != 0) {
-                position = Math.min(position, pending.receiptPosition - 1);
+        for (UnreportedEntry entry : entries) {
+            if (entry.getFirstReceiptPosition() != 0) {
+                position = Math.min(position, entry.getFirstReceiptPosition() - 1);
             }
         }
         return position;
     }
 
     void collectGrants(List<Grant> grants) {
-        for (PendingOffer pending : offers) {
+        for (UnreportedEntry entry : entries) {
+            // No offer of a batch uses a grant.
+            if (!(entry instanceof PendingOffer pending)) {
+                continue;
+            }
             PendingOffer.Funding funding = pending.funding;
             if (funding != null && funding.source() == FundingSource.ON_DEMAND) {
                 grants.add(new Grant(

@@ -30,6 +30,10 @@ public record Offer(long sequence, String impressionId, boolean funded, int requ
     @Override
     public void write(WireWriter output) {
         output.writeLong(sequence);
+        writeWithoutSequence(output);
+    }
+
+    void writeWithoutSequence(WireWriter output) {
         output.writeString(impressionId);
         output.writeBoolean(funded);
         output.writeInt(requestedCount);

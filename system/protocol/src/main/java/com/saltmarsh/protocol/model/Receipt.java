@@ -44,11 +44,42 @@ public record Receipt(
         if (hasIdPrefix) {
             output.writeLong(ID_PREFIX_TAG);
         }
+        writeNumbers(output, streamId, sequence, campaignIndex, priceMicros, timeMillis);
+        writeIds(output, requestId, impressionId);
+    }
+
+    /** Writes the same bytes as {@link #write}. {@code encodedIds} are those of {@link EncodedOffers#addReceiptIds}. */
+    public static void writeEncoded(
+            WireWriter output,
+            long streamId,
+            long sequence,
+            int campaignIndex,
+            long priceMicros,
+            long timeMillis,
+            ByteRange encodedIds) {
+        output.writeLong(ID_PREFIX_TAG);
+        writeNumbers(output, streamId, sequence, campaignIndex, priceMicros, timeMillis);
+        output.writeRaw(encodedIds.array(), encodedIds.offset(), encodedIds.length());
+    }
+
+    /** Returns the receipt that {@link #writeEncoded} writes. */
+    public static Receipt createFromEncoded(
+            long streamId, long sequence, int campaignIndex, long priceMicros, long timeMillis, ByteRange encodedIds) {
+        var output = new WireWriter();
+        writeEncoded(output, streamId, sequence, campaignIndex, priceMicros, timeMillis, encodedIds);
+        return read(new WireReader(output.array(), 0, output.size()));
+    }
+
+    private static void writeNumbers(
+            WireWriter output, long streamId, long sequence, int campaignIndex, long priceMicros, long timeMillis) {
         output.writeLong(streamId);
         output.writeLong(sequence);
         output.writeInt(campaignIndex);
         output.writeLong(priceMicros);
         output.writeLong(timeMillis);
+    }
+
+    static void writeIds(WireWriter output, String requestId, String impressionId) {
         output.writeString(requestId);
         output.writeString(impressionId);
     }

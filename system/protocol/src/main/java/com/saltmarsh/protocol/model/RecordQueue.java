@@ -25,6 +25,12 @@ public final class RecordQueue {
         endPositions.add(arrayPosition + bytes.size());
     }
 
+    /** Adds a {@link RetainedOffer} from the bytes of {@link EncodedOffers#addOffer}. */
+    public void addEncodedOffer(long sequence, ByteRange encodedOffer) {
+        RetainedOffer.writeEncoded(bytes, sequence, encodedOffer);
+        endPositions.add(arrayPosition + bytes.size());
+    }
+
     /** Returns how many records of a range fit {@code maxBytes}; at least one if there is one. */
     public int countRecords(int fromIndex, int toIndex, int maxBytes) {
         long limitPosition = getStartPosition(fromIndex) + maxBytes;

@@ -8,8 +8,19 @@ import com.saltmarsh.wire.Writable;
 public record RetainedOffer(Offer offer, String requestId) implements Writable {
     @Override
     public void write(WireWriter output) {
-        offer.write(output);
+        output.writeLong(offer.sequence());
+        writeWithoutSequence(output);
+    }
+
+    void writeWithoutSequence(WireWriter output) {
+        offer.writeWithoutSequence(output);
         output.writeString(requestId);
+    }
+
+    /** Writes the same bytes as {@link #write}, from those of {@link EncodedOffers#addOffer}. */
+    static void writeEncoded(WireWriter output, long sequence, ByteRange encodedOffer) {
+        output.writeLong(sequence);
+        output.writeRaw(encodedOffer.array(), encodedOffer.offset(), encodedOffer.length());
     }
 
     public static RetainedOffer read(WireReader input) {

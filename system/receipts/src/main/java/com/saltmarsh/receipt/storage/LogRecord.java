@@ -45,8 +45,13 @@ public final class LogRecord {
     }
 
     public static void writeReceipt(Receipt receipt, WireWriter output) {
-        output.writeEnum(Type.RECEIPT);
+        writeReceiptType(output);
         receipt.write(output);
+    }
+
+    /** The bytes of a {@link Receipt} must follow. */
+    public static void writeReceiptType(WireWriter output) {
+        output.writeEnum(Type.RECEIPT);
     }
 
     public static void writeOutcome(long streamId, long sequence, boolean sent, WireWriter output) {
