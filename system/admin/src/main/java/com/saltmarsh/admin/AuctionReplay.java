@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats the auctions of sampled requests with the bidders' matching code, to count how one campaign fares in them.
- * That campaign takes part as if it were active, inside its dates and funded.
+ * That campaign takes part as if it were active, inside its dates and funded. A paced competitor wins only what its released
+ * money pays for, because one released price would otherwise outbid the campaign in the whole sample.
  */
 final class AuctionReplay {
     /**
@@ -72,6 +73,7 @@ final class AuctionReplay {
 
     private final Map<String, Integer> listCounts = new LinkedHashMap<>();
     private final Map<Integer, Campaign> decodedWinners = new HashMap<>();
+    private final Map<Integer, Long> spentMicrosByCampaign = new HashMap<>();
     private @Nullable CampaignIndex catalogIndex;
     private int impressionCount;
     private int belowFloorCount;
@@ -201,8 +203,15 @@ final class AuctionReplay {
             if (match.next()) {
                 Campaign campaign = decodedWinners.computeIfAbsent(match.campaignIndex(), campaigns::getCampaign);
                 winnersByImpression.put(index, new Winner(campaign, match.creativeIndex(), match.priceMicros()));
+                chargeWinner(match.campaignIndex(), match.priceMicros());
             }
         }
         return winnersByImpression;
+    }
+
+    private void chargeWinner(int campaignIndex, long priceMicros) {
+        if (campaigns.getAccounts().isPaced(campaignIndex)) {
+            replayIndex.updateMoney(campaigns, campaignIndex, spentMicrosByCampaign.merge(campaignIndex, priceMicros, Long::sum));
+        }
     }
 }

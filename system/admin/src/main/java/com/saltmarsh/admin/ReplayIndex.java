@@ -3,7 +3,6 @@ package com.saltmarsh.admin;
 import com.saltmarsh.auction.CampaignIndex;
 import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.campaign.ListCodec;
-import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.CatalogEntry;
@@ -17,7 +16,6 @@ final class ReplayIndex {
 
     /** Returns the index with the definitions and the released and unspent money of {@code campaigns}. */
     CampaignIndex update(CampaignTable campaigns) {
-        Accounts accounts = campaigns.getAccounts();
         for (int campaignIndex = 0; campaignIndex < campaigns.size(); campaignIndex++) {
             CatalogEntry entry = campaigns.getCatalog().getEntry(campaignIndex);
             CampaignDefinition definition = entry.definition();
@@ -29,10 +27,15 @@ final class ReplayIndex {
                 }
                 revisions.set(campaignIndex, entry.revision());
             }
-            long unspentMicros = accounts.getReleasedUnspentMicros(campaignIndex);
-            index.setRefusedPrice(
-                    campaignIndex, RefusedPrice.computeRefusedPrice(unspentMicros, definition.maxPriceMicros()));
+            updateMoney(campaigns, campaignIndex, 0);
         }
         return index;
+    }
+
+    /** Lets a campaign pay only with the money that {@code replayedMicros} leave, until the next {@link #update}. */
+    void updateMoney(CampaignTable campaigns, int campaignIndex, long replayedMicros) {
+        long unspentMicros = campaigns.getAccounts().getReleasedUnspentMicros(campaignIndex) - replayedMicros;
+        long maxPriceMicros = campaigns.getDefinition(campaignIndex).maxPriceMicros();
+        index.setRefusedPrice(campaignIndex, RefusedPrice.computeRefusedPrice(unspentMicros, maxPriceMicros));
     }
 }

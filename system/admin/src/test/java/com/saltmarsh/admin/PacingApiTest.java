@@ -1,5 +1,6 @@
 package com.saltmarsh.admin;
 
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +72,19 @@ class PacingApiTest extends AdminApiFixture {
                 .isEqualTo(BUDGET_MICROS / 2);
         assertThat(admin.getJson("/v1/campaigns?sort=-pace").path("campaigns").findValuesAsText("id"))
                 .containsSubsequence("cheap", "sale");
+    }
+
+    @Test
+    void letsCompetitorWinOnlyWhatItsReleasedMoneyPays() {
+        admin.putCampaign("cheap", DOMAIN, BUDGET_MICROS, 1_000).expectStatus(201);
+        editSaleAndBind("pacing,end_time", "even," + Instant.ofEpochMilli(wallet.epochMillis + 1_000_000));
+        wallet.requestSamples.addAll(Collections.nCopies(9, wallet.requestSamples.getFirst()));
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            JsonNode explanation = admin.getJson("/v1/campaigns/cheap/explain");
+            assertThat(explanation.at("/sample/outbid").asInt()).isOne();
+            assertThat(explanation.path("reasons")).isEmpty();
+        }
     }
 
     @Test
