@@ -211,7 +211,8 @@ final class AuctionReplay {
 
     private void chargeWinner(int campaignIndex, long priceMicros) {
         if (campaigns.getAccounts().isPaced(campaignIndex)) {
-            replayIndex.updateMoney(campaigns, campaignIndex, spentMicrosByCampaign.merge(campaignIndex, priceMicros, Long::sum));
+            replayIndex.updateMoney(
+                    campaigns, campaignIndex, spentMicrosByCampaign.merge(campaignIndex, priceMicros, Long::sum));
         }
     }
 }

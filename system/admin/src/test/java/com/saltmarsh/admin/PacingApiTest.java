@@ -1,6 +1,5 @@
 package com.saltmarsh.admin;
 
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import com.saltmarsh.protocol.ledger.ZoneDay;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.wallet.Calendar;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,0 +1,42 @@
+# Judging pacing from outside
+
+P5 says that a campaign with 5% of its budget left must win its impressions. A paced campaign has nearly all of its budget left, and must
+lose almost all of them. `verify` therefore needed another rule, and a workload in which that rule has something to judge.
+Figures are from two shared CPUs.
+
+## When a paced campaign has a miss
+
+| Option | Result |
+|---|---|
+| Never | Not built. A cluster that skipped every paced campaign would pass P5, and its cheap no-bids would count as goodput |
+| Whenever one exact counter holds a price | Not built. With r released prices, at most r of 32 cells hold one, so only a round trip for each bid could pass |
+| By the wallet's own reports | Not built. They come every 5 s, and would let the ledger judge itself |
+| **While an exact counter, given the received bids, holds 100 prices and 2 s of the rate** | Chosen. With 40,000 paced campaigns it still judges 690,311 of 1,400,000 impressions |
+
+The counter uses the first rate of the flight. The ledger's rate is never lower, because it spreads unused money over the remaining time, so the counter is a lower bound.
+
+Everything below that amount is left to the Delivery check. It measures demand as the impressions that a campaign won or would have won, and judges a
+period while every second has four times the rate. The target allows a lag of 2% of the budget, which for a month is 15 hours, and cannot fail in a run of two minutes.
+So the tolerance is also capped at the money that can accumulate, beyond which released money is lost.
+
+Both rules scan the candidates above the winner, which are hundreds when most have no money. A test of one bit or one counter now precedes the test of
+eligibility. Verifying 1.4 million answers takes 15.7 s with pacing, and 13.0 s without (one run each). The generator does nothing new for a request.
+
+## The workload
+
+The first plan was a phase with its own deals and short flights, like the other phases. It would have missed the hard case: over two minutes, the median budget
+releases 10,000 prices a second, so nearly every campaign has plenty. Over a month it releases one price every 2 s. So 70% of the campaigns have flights of 7 to 31 days.
+
+The first version had short flights only among random campaigns, and in 13 seeds of a small market not one had ample demand until its end; with 40,000 campaigns at
+20,000 requests/s, 9 had. The tests that strand their money passed the check, which is how this showed. One campaign in 1,000 now buys the whole network with 2 USD.
+
+A midnight inside a run needs either a false clock on every node, or a zone. The API accepts fixed offsets down to the second, so the workload computes the zone from
+its start time, and works on any cluster. The cost is that the start time must be known before the import, so a run without `--start-time` waits for a fixed allowance.
+
+## What the checks tolerate
+
+A gateway dates a bid in ledger time, which it gets from the leader with some delay. Received bids therefore count for a day only if they were sent 500 ms after its start, and
+received 100 ms before its end. Receipts have the gateway's own time, so their check is exact.
+
+`PacingVerifierTest` runs an exact pacer, which passes, and nine defects, each of which fails its check: bids past the daily budget, presumed receipts past it, a day that starts
+1 s early or 6 s late, a release 500 ms early, a flight that stalls for 3 s, 1.4% that is never released, a skipped campaign with ample money, and bids 2 s after the flight.
