@@ -7,11 +7,8 @@ import java.util.List;
 
 /** A gateway's workers, and what they share. */
 final class WorkerPool implements AutoCloseable {
-    /** Below this, a backlog is due to a stall or to other threads on the same CPUs, such as those of the bidders. */
-    private static final double SATURATED_UTILIZATION = 0.85;
-
-    /** The cell's thread copies each forwarded request to its bidder, so it must have time to spare. */
-    private static final double MAX_FORWARDING_CELL_UTILIZATION = 0.6;
+    /** Below this, a single loop's backlog is due to a stall or to other threads on the same CPUs. */
+    private static final double MIN_FORWARDING_UTILIZATION = 0.6;
 
     final CellNode cell;
     final CellInbox inbox;
@@ -45,13 +42,12 @@ final class WorkerPool implements AutoCloseable {
         return workers;
     }
 
-    /** Returns whether standalone bidders would relieve {@code worker} if they matched its waiting requests. */
+    /**
+     * Returns whether standalone bidders would relieve {@code worker} if they matched its waiting requests. With several
+     * workers, forwarding costs more than it saves. See journal/worker-overload.md.
+     */
     boolean shouldForward(Worker worker) {
-        double cellShare = cellUtilization.getUtilization();
-        return worker.loop.equals(cell.getLoop())
-                ? cellShare > MAX_FORWARDING_CELL_UTILIZATION
-                : cellShare < MAX_FORWARDING_CELL_UTILIZATION
-                        && worker.utilization.getUtilization() > SATURATED_UTILIZATION;
+        return worker.loop.equals(cell.getLoop()) && cellUtilization.getUtilization() > MIN_FORWARDING_UTILIZATION;
     }
 
     private long getAffordableDelayNanos() {
