@@ -22,6 +22,9 @@ public final class Ranker {
         boolean needsRunnersUp(int campaignIndex, long micros);
     }
 
+    /** A list ends after this many candidates that the bidder's slices can fund. A concurrent request may spend one of them. */
+    private static final int MAX_FUNDED_RUNNER_UP_COUNT = 2;
+
     private final RequestMatcher matcher;
     private final EventListener listener;
 
@@ -85,7 +88,7 @@ public final class Ranker {
             boolean needsRunnersUp =
                     policy.needsRunnersUp(winner.campaignIndex(), sumWinningPrices(impressions, winner));
             // Each unfunded offer can take the last bid of one campaign on the later lists.
-            List<Candidate> candidates = needsRunnersUp ? listCandidates(winner, limit++) : List.of(winner);
+            List<Candidate> candidates = needsRunnersUp ? listCandidates(winner, policy, limit++) : List.of(winner);
             impressions.add(
                     new Ranking.Impression(request.impressions().get(index).id(), candidates, needsRunnersUp));
         }
@@ -105,12 +108,14 @@ public final class Ranker {
         return micros;
     }
 
-    private List<Candidate> listCandidates(Candidate winner, int candidateLimit) {
+    private List<Candidate> listCandidates(Candidate winner, RunnerUpPolicy policy, int candidateLimit) {
         List<Candidate> candidates = new ArrayList<>(candidateLimit);
+        int fundedCount = 0;
         Candidate candidate = winner;
         while (candidate != null) {
             candidates.add(candidate);
-            candidate = candidates.size() < candidateLimit ? matcher.nextCandidate() : null;
+            fundedCount += policy.needsRunnersUp(candidate.campaignIndex(), candidate.priceMicros()) ? 0 : 1;
+            candidate = candidates.size() < candidateLimit && fundedCount < MAX_FUNDED_RUNNER_UP_COUNT ? matcher.nextCandidate() : null;
         }
         return candidates;
     }

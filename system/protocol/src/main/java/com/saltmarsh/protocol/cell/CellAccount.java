@@ -1,9 +1,11 @@
 package com.saltmarsh.protocol.cell;
 
+import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.RefusedPrice;
+import com.saltmarsh.wire.WireFormatException;
 
 /** One campaign's money in a cell. */
 final class CellAccount {
@@ -54,6 +56,10 @@ final class CellAccount {
     /** While the campaign is throttled, a balance below this requests a refill. */
     long refillThresholdMicros;
 
+    /** The revision from which {@link #isPaced} was decoded. */
+    private long pacingRevision;
+
+    private boolean isPaced;
     private long recentDemandMicros;
     private long burstDemandMicros;
     private long demandNanos;
@@ -124,6 +130,20 @@ final class CellAccount {
     /** Returns whether the wallet grants nothing, and sends refills as the campaign's schedule releases money. */
     boolean isThrottled() {
         return refusedGrantMicros == RefusedPrice.THROTTLED;
+    }
+
+    /** Returns whether the campaign is even or has a daily budget. An unreadable campaign does not bid. */
+    boolean isPaced() {
+        if (pacingRevision != revision) {
+            pacingRevision = revision;
+            try {
+                isPaced = !entry.definition().isList()
+                        && CampaignCodec.decodeHead(entry.definition().matchingBytes()).pacing().isLimited();
+            } catch (WireFormatException _) {
+                isPaced = false;
+            }
+        }
+        return isPaced;
     }
 
     long getBidPriceMicros() {

@@ -3,23 +3,17 @@ package com.saltmarsh.protocol.wallet;
 import com.saltmarsh.protocol.PacingPolicy;
 import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.CampaignTable;
-import com.saltmarsh.protocol.ledger.CellLease;
 import com.saltmarsh.protocol.ledger.Ledger;
-import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.Pricing;
 import com.saltmarsh.protocol.model.RefusedPrice;
-import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import com.saltmarsh.protocol.wallet.RefillRecipients.Recipient;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 
@@ -44,24 +38,6 @@ final class ReleaseDistributor {
 
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** A cell that takes refills, and those that wait for its next report, by campaign. */
-    private static final class Recipient {
-        final CellLease lease;
-        final SliceBalances.CellBalances balances;
-        final Int2LongLinkedOpenHashMap queuedRefills = new Int2LongLinkedOpenHashMap();
-        double recentOfferCount;
-        boolean isRemoved;
-
-        Recipient(CellLease lease, SliceBalances.CellBalances balances) {
-            this.lease = lease;
-            this.balances = balances;
-        }
-
-        long getExpectedMicros(int campaignIndex) {
-            return balances.getMicros(campaignIndex) + queuedRefills.get(campaignIndex);
-        }
-    }
-
     private record RefillRequest(Recipient cell, long micros) {}
 
     /** The state of one throttled campaign. */
@@ -79,8 +55,7 @@ final class ReleaseDistributor {
     private final CampaignTable campaigns;
     private final Accounts accounts;
     private final Allocator allocator;
-    private final CellSessions sessions;
-    private final SliceBalances slices;
+    private final RefillRecipients recipients;
     private final IntToLongFunction unspentFunction;
     private final IntConsumer stateListener;
     private final Int2ObjectOpenHashMap<Throttle> throttles = new Int2ObjectOpenHashMap<>();
@@ -88,13 +63,8 @@ final class ReleaseDistributor {
     /** The campaigns that have money for more probes. */
     private final IntLinkedOpenHashSet probeBacklog = new IntLinkedOpenHashSet();
 
-    private final Map<CellSession, Recipient> recipientsBySession = new HashMap<>();
-    private final List<Recipient> recipients = new ArrayList<>();
     /** When each even campaign was last asked for a grant. */
     private final LongColumn grantMillis = new LongColumn();
-
-    /** {@link #recipients} is in descending order of traffic, and this many have at least half of the first one's. */
-    private int busyCellCount;
 
     private int queuedRefillCount;
     private int stepCount;
@@ -113,14 +83,27 @@ final class ReleaseDistributor {
         this.campaigns = ledger.getCampaigns();
         this.accounts = campaigns.getAccounts();
         this.allocator = allocator;
-        this.sessions = sessions;
-        this.slices = slices;
+        this.recipients = new RefillRecipients(sessions, slices);
         this.unspentFunction = unspentFunction;
         this.stateListener = stateListener;
     }
 
     boolean isThrottled(int campaignIndex) {
         return throttles.containsKey(campaignIndex);
+    }
+
+    /** Returns false for a campaign that has a timer, and for an even one whose money waits in the wallet for a grant request. */
+    boolean needsSweep(int campaignIndex, long refusedPriceMicros) {
+        if (isThrottled(campaignIndex)) {
+            return false;
+        }
+        boolean isIdle = refusedPriceMicros == RefusedPrice.NONE
+                && accounts.isEven(campaignIndex)
+                && accounts.get(campaignIndex, Accounts.Field.LEASED) == 0
+                && accounts.getStandingSlices().getPoolMicros(campaignIndex) == 0
+                && allocator.allowances.getLimitMicros(campaignIndex) > 0
+                && canThrottle(campaignIndex);
+        return !isIdle;
     }
 
     /**
@@ -220,7 +203,7 @@ final class ReleaseDistributor {
 
     private void endThrottling(int campaignIndex) {
         if (throttles.remove(campaignIndex).queuedMicros > 0) {
-            recipients.forEach(cell -> queuedRefillCount -= cell.queuedRefills.remove(campaignIndex) > 0 ? 1 : 0);
+            recipients.getCells().forEach(cell -> queuedRefillCount -= cell.queuedRefills.remove(campaignIndex) > 0 ? 1 : 0);
         }
         timers.cancelTimer(campaignIndex);
     }
@@ -228,7 +211,7 @@ final class ReleaseDistributor {
     /** Queues a cell's refill request, and returns false if the campaign is not throttled. */
     boolean tryQueueRequest(CellSession session, int campaignIndex, long micros) {
         Throttle throttle = throttles.get(campaignIndex);
-        Recipient cell = throttle == null ? null : recipientsBySession.get(session);
+        Recipient cell = throttle == null ? null : recipients.findCell(session);
         if (cell != null && !cell.queuedRefills.containsKey(campaignIndex) && !hasRequest(throttle, cell)) {
             throttle.requests.add(new RefillRequest(cell, micros));
             throttle.activeMillis = allocator.getEpochMillis();
@@ -250,7 +233,7 @@ final class ReleaseDistributor {
 
     /** Reserves the refills that have waited for this report of {@code session}, and adds them to {@code refills}. */
     void reserveRefills(CellSession session, Amounts refills) {
-        Recipient cell = recipientsBySession.get(session);
+        Recipient cell = recipients.findCell(session);
         for (int count = 0;
                 cell != null && count < PacingPolicy.MAX_THROTTLED_REFILLS_PER_REPORT && !cell.queuedRefills.isEmpty();
                 count++) {
@@ -273,8 +256,13 @@ final class ReleaseDistributor {
 
     /** Call on every tick. */
     void runTimers() {
-        updateRecipients();
         long nowMillis = allocator.getEpochMillis();
+        for (Recipient removed : recipients.updateCells()) {
+            while (!removed.queuedRefills.isEmpty()) {
+                timers.setTimer(removed.queuedRefills.firstIntKey(), nowMillis);
+                dequeueRefill(removed);
+            }
+        }
         // Money that is assigned long before its delivery may miss the cells that have requested it meanwhile.
         int maxQueuedCount = Math.max(1, recipients.size()) * PacingPolicy.MAX_THROTTLED_REFILLS_PER_REPORT;
         for (stepCount = 0;
@@ -291,33 +279,6 @@ final class ReleaseDistributor {
             if (throttle != null && throttle.requests.isEmpty()) {
                 long freeMicros = allocator.getGrantableMicros(campaignIndex) - throttle.queuedMicros;
                 queueProbes(campaignIndex, throttle, freeMicros, MAX_REFILLS_PER_REVIEW);
-            }
-        }
-    }
-
-    private void updateRecipients() {
-        recipients.forEach(cell -> cell.isRemoved = true);
-        List<Recipient> previous = List.copyOf(recipients);
-        recipients.clear();
-        for (CellSession session : sessions.getAll()) {
-            CellLease lease = sessions.findGrantableLease(session);
-            if (lease != null && session.phase == CellPhase.SERVING && sessions.isResponsive(session)) {
-                Recipient cell = recipientsBySession.computeIfAbsent(
-                        session, _ -> new Recipient(lease, slices.getBalances(lease)));
-                cell.isRemoved = false;
-                cell.recentOfferCount = session.recentOfferCount;
-                recipients.add(cell);
-            }
-        }
-        recipients.sort(Comparator.comparingDouble(cell -> -cell.recentOfferCount));
-        busyCellCount = (int) recipients.stream()
-                .filter(cell -> 2 * cell.recentOfferCount >= recipients.getFirst().recentOfferCount)
-                .count();
-        recipientsBySession.values().removeIf(cell -> cell.isRemoved);
-        for (Recipient cell : previous) {
-            while (cell.isRemoved && !cell.queuedRefills.isEmpty()) {
-                timers.setTimer(cell.queuedRefills.firstIntKey(), allocator.getEpochMillis());
-                dequeueRefill(cell);
             }
         }
     }
@@ -392,8 +353,8 @@ final class ReleaseDistributor {
             long probedMicros = queueProbes(campaignIndex, throttle, freeMicros, MAX_PROBES_PER_REVIEW);
             if (probedMicros == 0) {
                 // Every cell has money, or has yet to learn of the campaign.
-                return recipients.stream().anyMatch(cell -> cell.lease.getAdoptedCount() <= campaignIndex)
-                                || recipients.isEmpty()
+                return recipients.getCells().stream().anyMatch(cell -> cell.lease.getAdoptedCount() <= campaignIndex)
+                                || recipients.size() == 0
                         ? allocator.getEpochMillis() + PacingPolicy.IDLE_TIMEOUT_MILLIS / 4
                         : NEVER;
             }
@@ -420,7 +381,7 @@ final class ReleaseDistributor {
                 PacingPolicy.computeProbeSize(freeMicros, recipients.size(), pricing));
         long totalMicros = 0;
         for (int index = 0; index < recipients.size() && totalMicros + probeMicros <= freeMicros; index++) {
-            Recipient cell = recipients.get(index < busyCellCount ? (campaignIndex + index) % busyCellCount : index);
+            Recipient cell = recipients.getProbedCell(campaignIndex, index);
             if (cell.lease.getAdoptedCount() > campaignIndex
                     && cell.getExpectedMicros(campaignIndex) < pricing.bidPriceMicros()) {
                 if (totalMicros == maxCount * probeMicros) {
