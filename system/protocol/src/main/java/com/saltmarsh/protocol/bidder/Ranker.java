@@ -115,7 +115,9 @@ public final class Ranker {
         while (candidate != null) {
             candidates.add(candidate);
             fundedCount += policy.needsRunnersUp(candidate.campaignIndex(), candidate.priceMicros()) ? 0 : 1;
-            candidate = candidates.size() < candidateLimit && fundedCount < MAX_FUNDED_RUNNER_UP_COUNT ? matcher.nextCandidate() : null;
+            candidate = candidates.size() < candidateLimit && fundedCount < MAX_FUNDED_RUNNER_UP_COUNT
+                    ? matcher.nextCandidate()
+                    : null;
         }
         return candidates;
     }

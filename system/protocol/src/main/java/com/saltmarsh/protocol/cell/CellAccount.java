@@ -138,7 +138,9 @@ final class CellAccount {
             pacingRevision = revision;
             try {
                 isPaced = !entry.definition().isList()
-                        && CampaignCodec.decodeHead(entry.definition().matchingBytes()).pacing().isLimited();
+                        && CampaignCodec.decodeHead(entry.definition().matchingBytes())
+                                .pacing()
+                                .isLimited();
             } catch (WireFormatException _) {
                 isPaced = false;
             }

@@ -68,7 +68,8 @@ final class RefillRecipients {
         for (CellSession session : sessions.getAll()) {
             CellLease lease = sessions.findGrantableLease(session);
             if (lease != null && session.phase == CellPhase.SERVING && sessions.isResponsive(session)) {
-                Recipient cell = bySession.computeIfAbsent(session, _ -> new Recipient(lease, slices.getBalances(lease)));
+                Recipient cell =
+                        bySession.computeIfAbsent(session, _ -> new Recipient(lease, slices.getBalances(lease)));
                 cell.isRemoved = false;
                 cell.recentOfferCount = session.recentOfferCount;
                 cells.add(cell);

@@ -28,6 +28,9 @@ final class ReleaseDistributor {
     /** This bounds the leader's work when all campaigns are due at once, as at midnight. */
     private static final int MAX_STEPS_PER_TICK = 2048;
 
+    /** A step is a review, a refill, or a read of this many cells' balances. */
+    private static final int CELLS_PER_STEP = 4;
+
     private static final int MAX_REFILLS_PER_REVIEW = 8;
     /** Further probes wait until no timer is due, so that a start of all campaigns delays no requested refill. */
     private static final int MAX_PROBES_PER_REVIEW = 2;
@@ -203,7 +206,9 @@ final class ReleaseDistributor {
 
     private void endThrottling(int campaignIndex) {
         if (throttles.remove(campaignIndex).queuedMicros > 0) {
-            recipients.getCells().forEach(cell -> queuedRefillCount -= cell.queuedRefills.remove(campaignIndex) > 0 ? 1 : 0);
+            recipients
+                    .getCells()
+                    .forEach(cell -> queuedRefillCount -= cell.queuedRefills.remove(campaignIndex) > 0 ? 1 : 0);
         }
         timers.cancelTimer(campaignIndex);
     }
@@ -380,6 +385,7 @@ final class ReleaseDistributor {
                 pricing.bidPriceMicros(),
                 PacingPolicy.computeProbeSize(freeMicros, recipients.size(), pricing));
         long totalMicros = 0;
+        stepCount += recipients.size() / CELLS_PER_STEP;
         for (int index = 0; index < recipients.size() && totalMicros + probeMicros <= freeMicros; index++) {
             Recipient cell = recipients.getProbedCell(campaignIndex, index);
             if (cell.lease.getAdoptedCount() > campaignIndex
