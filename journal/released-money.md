@@ -1,0 +1,56 @@
+# How released money reaches demand
+
+## Problem
+
+A schedule releases a campaign's budget over time. Over 31 days, the median budget of the test workload releases half a price a second, and 2 USD one price an hour.
+Under the rules for small budgets, such a campaign is at its last cents for a month. Each release would be announced to every cell, every cell with demand would ask
+for the same price, and all but one would be refused. But a cell whose bidders skip a campaign cannot tell that it has demand.
+
+All figures are from the slice simulator with the phase `paced` of `load` and 40,000 campaigns, unless a section says otherwise. Gateway `k` gets `1 / k` of the first one's traffic.
+
+## Options that I rejected on paper
+
+| Option | Why not |
+|---|---|
+| Announce each release, and grant | One broadcast to 432 nodes and at least one grant for each bid. |
+| Sample hidden demand in the matcher, and send money there | It locates demand, but does not solve the hard case. With 4 times its rate in demand, spread over 32 cells, and a burst of two prices, a campaign sees at most a quarter of the demand that it needs, wherever the two prices lie. It also needs a second search, and a path from workers that answer `no-match` to the cell. |
+| Move unused prices from cell to cell | The same bound holds. |
+| Let each cell hold a price beyond the burst | It would work without grants, but a campaign could then spend 32 prices at once, and the interface promises its burst. |
+
+Only a grant lets one price be eligible in all cells. So grants must serve rare demand and nothing else, and they double as the signal that locates demand.
+
+## Design
+
+Eligibility keeps its one rule: a bidder skips a price that neither its cell nor the wallet can pay. The new part is a state at the leader. A **throttled** campaign is announced once as
+refused, and its money travels as refills in the replies to reports. A cell's refill request is the evidence of demand, and money that nobody requests probes the empty cells.
+If money accumulates, the campaign returns to the ordinary rules. [Slices](../docs/slices.md#paced-campaigns) lists the thresholds. No message and no ledger command is new: a negated
+refused price tells bidders that the answer is `no-match`.
+
+## Steps
+
+| Version | Run | Result |
+|---|---|---|
+| 1. Throttling ends when money accumulates. Allowances of small bursts are 0 | 8 cells, 20,000/s, 20 s | 3,286 grant batches/s, nearly all skipped, and 966 `budget` no-bids. The leader skips a grant above the allowance, so the slowest campaigns never bid and stayed on every list. |
+| 2. An allowance is at least one price | The same | 431 batches/s, and no `budget` no-bid. |
+| 2 | 32 cells, 250,000/s, 10 s | 6,440 messages/s, and 6.2% of bids by grant. Campaigns with demand below their rate left throttling, and the equal split gave the busiest cell one or two prices. All 11 short flights with ample demand left their schedule. |
+| 3. A small burst stays throttled while cells ask, and two grants in a second throttle it. Probes go to busy cells first, and a campaign that is behind serves its largest request first | 32 cells, 50,000/s, 20 s | 2,224 messages/s. 42 of 49 short flights left their schedule, by up to 11% of the budget. |
+| 4. Probes after the first two wait until no timer is due | The same | None of 49 did. At the start, 500,000 probes had delayed every timer by seconds. |
+| 4 | 32 cells, 250,000/s, 30 s | 2,632 messages/s, 0.69% by grant, 12 `budget` no-bids in 7,500,000, and 73,000 slice entries/s. |
+
+The changes of version 3 were measured only together.
+
+**A wrong oracle.** In the last run, my own oracle found 7 of 87 short flights off schedule. Three were behind by 29 to 40% of the budget, each at the workload's first midnight. It had summed demand over the
+whole flight, and I infer that these had none until competitors slowed down at that midnight. The simulator now uses `verify`'s check, which needs ample demand in each second. That check tolerates
+at least 1 s of release, which is more than 2% of a flight under 50 s. The other four were behind by 2.0 to 3.1%, in flights of 22 to 26 s. Their burst is half a second, and a refill, its spend and the report take a
+good part of that.
+
+## The index
+
+A change of eligibility flips two bits in the campaign's postings, as an exhaustion does, but without the sequence lock: no posting moves, so a concurrent match sees each word before or after the change.
+A separate bit set would make the change cheaper, but a match would then read every ineligible posting, where the chunks' bitmaps skip 64 at once. I did not build it. In a profile of a real gateway (6,000 requests/s, two shared CPUs),
+finding the winner took 104 samples with pacing and 114 without.
+
+**I guessed wrong about what is expensive.** In that profile, listing runners-up took 293 of the thread's 2,081 samples, against 3 without pacing. The embedded bidder held only the slices of throttled campaigns, so every other
+paced campaign listed runners-up, and any refusal lengthened all lists to 32. It now holds every small paced slice, and a list ends at its second funded candidate.
+
+The leader's loop took 805 samples against 246. Most of the difference was the sweep, which evaluated the schedule of every unthrottled campaign about ten times. It now skips those that only wait for a grant request.
