@@ -1,3 +1,5 @@
+Superseded by [worker-placement.md](worker-placement.md) for `cluster up --pin-cpus`. The options of a node remain.
+
 # CPU placement
 
 ## Problem
