@@ -42,7 +42,7 @@ On 32 CPUs, offered 250,000, where the cell's thread was 97% busy and so the lim
 
 ## Choice
 
-The number of workers stays: one fewer than the CPUs, and at most 12. They divide all CPUs but one, which gains a third where a gateway has its CPUs to itself, and loses nothing elsewhere.
+The number of workers stays: one fewer than the CPUs, and at most 12. They divide all CPUs but one, which gains a third where a gateway has its CPUs to itself, and showed no loss elsewhere.
 With more CPUs than workers, as under a container's quota, a share has several CPUs, so a worker can still avoid a busy one.
 
 The cell's thread is not placed, because the cells of all gateways on a machine would get the same CPU.

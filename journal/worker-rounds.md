@@ -68,5 +68,5 @@ A request costs a worker 195 µs at 1,000 requests/s on four workers, 100 at 5,0
 
 ## Wrong guesses
 
-- That system calls evict the matcher's code, so that phases would save 2 µs. The misses are on data, and do not depend on the order.
+- That system calls evict the matcher's code, so that phases would save 2 µs. The misses seem to be on data, whatever the order.
 - That the token check, metrics and allocation were the unattributed rest. No method outside the kernel has over 3%.
