@@ -57,7 +57,8 @@ The released amount follows a line from an anchor to the end of the flight or th
 - The leader commits `(zone, start, end)`, once for each zone. If two leaders' zone databases differ, the next day starts where the last ended, and a remainder of under half a day gets no budget of its own.
 - After a change of zone, the period lasts until a day of the new zone starts at or after the old day's end. That is up to two days on one budget. Prorating would break the promise for one of the two zones.
 - After a correction of time, a daily campaign does not bid until the time is back in the latest started day. Continuing with that day's money would put two budgets into the corrected day's receipts.
-  For an error of a year, the operator must remove the daily budgets. Shortening the future day would avoid that, but would release a date twice.
+  The first version had no other rule, so an error of a year disabled daily budgets in that zone for a year, for new campaigns too. Dates over 24 hours ahead are now discarded:
+  the stop lasts at most a day, and the falsely dated receipts do not count against their date when it really comes.
 - A restore has totals without times, and counts all that the backup lacks against its own day.
 - A first daily budget must count what the campaign has spent today, but a per-charge hook for unpaced campaigns would cost on the hottest path. The ledger copies the spend column at UTC midnight instead, and keeps two copies.
 

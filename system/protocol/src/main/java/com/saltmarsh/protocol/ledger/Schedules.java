@@ -25,13 +25,15 @@ public final class Schedules {
             List<ZoneDay> zoneDays,
             SpendBaselines baselines,
             long timeMillis,
-            long leaseTtlMillis) {
+            long leaseTtlMillis,
+            boolean isCorrected) {
         static final Snapshot EMPTY = new Snapshot(
                 List.of(),
                 List.of(),
                 SpendBaselines.EMPTY,
                 0,
-                Timeouts.DEFAULT.leaseTtl().toMillis());
+                Timeouts.DEFAULT.leaseTtl().toMillis(),
+                false);
     }
 
     /**
@@ -45,6 +47,9 @@ public final class Schedules {
         static final Evaluation NONE = new Evaluation(-1, Schedule.NONE, 0);
     }
 
+    /** A correction discards the dates that are further ahead. Otherwise a clock that was wrong by a year would stop daily budgets for a year. */
+    private static final long MAX_LEAD_MILLIS = DailyRow.DAY_MILLIS;
+
     private final Accounts accounts;
 
     /** Ends at the last campaign that has a schedule. */
@@ -57,6 +62,9 @@ public final class Schedules {
 
     /** The leader's setting at the latest start of a day. */
     private long leaseTtlMillis;
+
+    /** An operator has lowered ledger time, so a receipt can be dated arbitrarily far ahead. */
+    private boolean isCorrected;
 
     /** No receipt of the charges in progress is later. */
     private long chargeMillis;
@@ -72,10 +80,12 @@ public final class Schedules {
         baselines = snapshot.baselines();
         timeMillis = snapshot.timeMillis();
         leaseTtlMillis = snapshot.leaseTtlMillis();
+        isCorrected = snapshot.isCorrected();
     }
 
     Snapshot captureSnapshot() {
-        return new Snapshot(PagedList.copyOf(schedules), List.copyOf(zoneDays), baselines, timeMillis, leaseTtlMillis);
+        return new Snapshot(
+                PagedList.copyOf(schedules), List.copyOf(zoneDays), baselines, timeMillis, leaseTtlMillis, isCorrected);
     }
 
     /** Returns the latest day of every zone that a schedule has ever had. */
@@ -155,8 +165,10 @@ public final class Schedules {
         lastEvaluation = Evaluation.NONE;
     }
 
-    /** Spreads each even campaign's remainder from the lower time. What is released stays released, and no day starts again. */
+    /** Spreads each even campaign's remainder from the lower time. What is released stays released, and no day starts again for {@link #MAX_LEAD_MILLIS}. */
     void correctTime(long millis, IntConsumer changeListener) {
+        isCorrected = true;
+        discardDatesAfter(millis + MAX_LEAD_MILLIS);
         for (int campaignIndex = 0; campaignIndex < schedules.size(); campaignIndex++) {
             Schedule schedule = getSchedule(campaignIndex);
             if (schedule.terms().isPaced()) {
@@ -166,6 +178,31 @@ public final class Schedules {
             }
         }
         setTime(millis);
+    }
+
+    /** Moves each day that starts after {@code endMillis} to the millisecond before it, with the spend that it has. */
+    private void discardDatesAfter(long endMillis) {
+        for (int campaignIndex = 0; campaignIndex < schedules.size(); campaignIndex++) {
+            Schedule schedule = getSchedule(campaignIndex);
+            if (!schedule.isNone()) {
+                SpendDay day = schedule.day();
+                putSchedule(
+                        campaignIndex,
+                        schedule.withState(
+                                getZoneDay(schedule).startMillis() > endMillis
+                                        ? new SpendDay(endMillis, day.baseMicros(), 0, 0)
+                                        : new SpendDay(
+                                                day.endMillis(),
+                                                day.baseMicros(),
+                                                day.carriedMicros(),
+                                                Math.min(day.carriedUntilMillis(), endMillis)),
+                                schedule.even()));
+            }
+        }
+        zoneDays.replaceAll(day -> day.startMillis() > endMillis
+                ? new ZoneDay(day.zoneName(), endMillis - 1, endMillis, endMillis - 1)
+                : day);
+        baselines = new SpendBaselines(Math.min(baselines.latestReceiptMillis(), endMillis), baselines.baselines());
     }
 
     /** Precedes the change of the campaign's budget, if any. {@code editMillis} counts only before the first committed time. */
@@ -242,8 +279,8 @@ public final class Schedules {
 
     /** Precedes charges whose receipts are dated {@code latestReceiptMillis} or earlier. */
     void startCharges(long latestReceiptMillis, int campaignCount) {
-        chargeMillis = latestReceiptMillis;
-        baselines = baselines.advanceTo(latestReceiptMillis, campaignCount, this::getSpentMicros);
+        chargeMillis = isCorrected ? Math.min(latestReceiptMillis, timeMillis + MAX_LEAD_MILLIS) : latestReceiptMillis;
+        baselines = baselines.advanceTo(chargeMillis, campaignCount, this::getSpentMicros);
     }
 
     /** Precedes a charge that recovery makes for an offer of {@code offerMillis}, or for unknown offers if that is 0. */

@@ -231,6 +231,26 @@ class DailyBudgetTest {
     }
 
     @Test
+    void correctionByAYearStopsADailyBudgetForOneDay() {
+        setDailyBudget(DAILY);
+        long wrongMillis = MIDNIGHT + 365 * DAY;
+        fixture.advanceTo(wrongMillis);
+        cell.takeSlice(4 * PRICE);
+
+        fixture.applyCommand(new AdminCommand.CorrectTime(0, MIDNIGHT + 13 * HOUR));
+        cell.reportSpend(4 * PRICE, wrongMillis);
+        fixture.lowerCeiling();
+        fixture.advanceTo(MIDNIGHT + DAY + 12 * HOUR);
+        assertThat(cell.spendAvailable()).isZero();
+
+        for (int day = 2; day <= 3; day++) {
+            fixture.advanceTo(MIDNIGHT + day * DAY);
+            fixture.reloadLedger();
+            assertThat(cell.spendAvailable()).isEqualTo(DAILY);
+        }
+    }
+
+    @Test
     void dailyBudgetBelowOnePriceNeverAddsUpToAPrice() {
         setDailyBudget(PRICE - 1);
         fixture.advanceTo(MIDNIGHT + DAY);

@@ -198,7 +198,8 @@ final class ScheduleFixture {
         List<ZoneDay> days = new ArrayList<>();
         for (ZoneDay previous : getAccounts().getSchedules().getZoneDays()) {
             Calendar.Day day = Calendar.SYSTEM.findDay(previous.zoneName(), ledger.getTimeMillis());
-            days.add(new ZoneDay(previous.zoneName(), day.startMillis(), day.endMillis(), 0));
+            days.add(new ZoneDay(
+                    previous.zoneName(), Math.max(day.startMillis(), previous.endMillis()), day.endMillis(), 0));
         }
         applyCommand(new LeaderCommand.StartDays(days, 10_000));
     }
