@@ -1,6 +1,5 @@
 package com.saltmarsh.protocol.cell;
 
-import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.EncodedOffers;
 import com.saltmarsh.protocol.model.FundingSource;
@@ -111,9 +110,9 @@ public final class FundedBatch implements UnreportedEntry {
         }
     }
 
-    void addSpend(Amounts spend) {
+    void addSpend(SpendSums spend) {
         for (int index = 0; index < size; index++) {
-            spend.addMerged(
+            spend.mergeSpend(
                     requests.getCampaignIndex(requestIndexes[index]), requests.getPriceMicros(requestIndexes[index]));
         }
     }

@@ -1,5 +1,7 @@
 package com.saltmarsh.protocol.cell;
 
+import java.util.Arrays;
+import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Ranking;
 import java.util.List;
@@ -40,6 +42,16 @@ final class RequestPrefetcher {
             }
         }
         checksum = sum + loadAccounts(wallet);
+    }
+
+    /** Precedes the renewals of a report's {@code sliceSpend}, during which requests wait. */
+    void prefetchAccounts(List<Amounts> sliceSpend, CellWallet wallet) {
+        for (Amounts spend : sliceSpend) {
+            count = spend.size();
+            campaignIndexes = new int[count];
+            Arrays.setAll(campaignIndexes, spend::getCampaignIndex);
+            checksum += loadAccounts(wallet);
+        }
     }
 
     private long loadRankings(List<? extends Caller> callers) {

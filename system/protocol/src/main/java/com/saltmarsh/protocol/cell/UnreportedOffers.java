@@ -24,7 +24,7 @@ final class UnreportedOffers {
     private final ArrayDeque<Checkpoint> committedCheckpoints = new ArrayDeque<>();
 
     // The spend of the unreported offers below summedSequence. Summing early spares a collection from copying them.
-    private Amounts sliceSpend = new Amounts();
+    private final SpendSums sliceSpend = new SpendSums();
     private Amounts grantSpend = new Amounts();
     private final List<Long> voidSequences = new ArrayList<>();
     private long nextSequence;
@@ -110,7 +110,7 @@ final class UnreportedOffers {
                 streamId,
                 reportedSequence,
                 summedSequence,
-                sliceSpend,
+                sliceSpend.takeAmounts(),
                 grantSpend,
                 unsyncedBids,
                 closed,
@@ -119,7 +119,6 @@ final class UnreportedOffers {
         voidSequences.clear();
         reportedSequence = summedSequence;
         reportedPosition = summedPosition;
-        sliceSpend = new Amounts();
         grantSpend = new Amounts();
         return range;
     }
@@ -182,9 +181,10 @@ final class UnreportedOffers {
 
     private void sumOffer(PendingOffer pending) {
         PendingOffer.Funding funding = pending.funding;
-        if (funding != null) {
-            (funding.source() == FundingSource.ON_DEMAND ? grantSpend : sliceSpend)
-                    .addMerged(funding.account().campaignIndex, funding.priceMicros());
+        if (funding != null && funding.source() == FundingSource.ON_DEMAND) {
+            grantSpend.addMerged(funding.account().campaignIndex, funding.priceMicros());
+        } else if (funding != null) {
+            sliceSpend.appendSpend(funding.account().campaignIndex, funding.priceMicros());
         } else if (pending.receiptPosition != 0) {
             voidSequences.add(pending.offer.sequence());
         }

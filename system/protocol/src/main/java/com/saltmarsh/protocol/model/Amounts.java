@@ -40,10 +40,15 @@ public final class Amounts implements Writable {
     /** Adds {@code micros} to the last pair if it has the same campaign, and otherwise adds a pair. */
     public void addMerged(int campaignIndex, long micros) {
         if (size > 0 && getCampaignIndex(size - 1) == campaignIndex) {
-            pairs[2 * size - 1] = Math.addExact(pairs[2 * size - 1], micros);
+            addMicros(size - 1, micros);
         } else {
             add(campaignIndex, micros);
         }
+    }
+
+    /** Adds {@code micros} to the pair at {@code index}. */
+    public void addMicros(int index, long micros) {
+        pairs[2 * index + 1] = Math.addExact(pairs[2 * index + 1], micros);
     }
 
     public int getCampaignIndex(int index) {
