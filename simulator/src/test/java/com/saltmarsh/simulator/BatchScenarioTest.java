@@ -79,11 +79,11 @@ class BatchScenarioTest {
     }
 
     @Test
-    void cellFundsAllButTheSampledRequests() {
+    void cellFundsEveryRequestItself() {
         runForMillis(100);
 
         assertThat(fixture.answers).containsOnly("bid");
-        assertThat(Collections.frequency(sources, FundingSource.CELL)).isGreaterThan(950);
+        assertThat(sources).containsOnly(FundingSource.CELL);
     }
 
     @Test

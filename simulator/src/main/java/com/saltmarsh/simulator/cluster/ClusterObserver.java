@@ -14,6 +14,9 @@ public interface ClusterObserver {
     /** A gateway permitted a worker to write bids until {@code expiryNanos} of the gateway's clock. */
     default void onDeliveryStart(GatewayProcess gateway, long expiryNanos) {}
 
+    /** A gateway handed {@code bidCount} bids to a worker as one batch. */
+    default void onBatchDelivery(int bidCount) {}
+
     /** A worker wrote a bid that {@link #onBid} has announced. */
     default void onBidWritten(Caller.Bid bid) {}
 

@@ -84,7 +84,10 @@ public final class GatewayProcess extends SimulatedProcess {
         Ranking ranking = permit.rankRequest(ranker, body);
         var checkedCaller = new CheckedCaller(caller, ranking);
         long arrivalNanos = clock.getNanos();
-        if (RankedBatch.canAdd(ranking, cluster.getConfig().deadline().toNanos()) && !cell.isSampleDue(arrivalNanos)) {
+        long deadlineNanos = cluster.getConfig().deadline().toNanos();
+        // Most simulated budgets are small, so a worker's own rule would leave batches almost untested.
+        if (RankedBatch.shouldAdd(ranking, deadlineNanos)
+                || (RankedBatch.canAdd(ranking, deadlineNanos) && scheduler.getRandom().nextBoolean())) {
             worker.addRequest(body, arrivalNanos, checkedCaller);
             return;
         }
@@ -153,6 +156,7 @@ public final class GatewayProcess extends SimulatedProcess {
 
         @Override
         public void deliverBatch(FundedBatch batch) {
+            cluster.observers.forEach(observer -> observer.onBatchDelivery(batch.size()));
             for (int index = 0; index < batch.size(); index++) {
                 batch.getCaller(index).deliverBids(batch.createDelivery(index));
             }

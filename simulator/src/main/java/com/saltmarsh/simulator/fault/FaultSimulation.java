@@ -156,6 +156,11 @@ public final class FaultSimulation {
             }
 
             @Override
+            public void onBatchDelivery(int bidCount) {
+                counts.merge("bids delivered in batches", (long) bidCount, Long::sum);
+            }
+
+            @Override
             public void onMessageReceived(SimulatedProcess receiver, Message message) {
                 if (message instanceof DelegatedReply delegated) {
                     counts.merge(

@@ -50,8 +50,12 @@ public final class RankedBatch {
     /** Returns whether a request with this ranking can join a batch of a cell with {@code deadlineNanos}. */
     public static boolean canAdd(Ranking ranking, long deadlineNanos) {
         return ranking.impressions().size() == 1
-                && !ranking.impressions().getFirst().listsRunnersUp()
                 && (ranking.tmaxMillis() == 0 || ranking.tmaxMillis() * 1_000_000L >= deadlineNanos);
+    }
+
+    /** Returns whether it also should. The cell needs the runners-up of a campaign with little money to foresee a cascade. */
+    public static boolean shouldAdd(Ranking ranking, long deadlineNanos) {
+        return canAdd(ranking, deadlineNanos) && !ranking.impressions().getFirst().listsRunnersUp();
     }
 
     /** The ranking of {@code caller} must pass {@link #canAdd}. */
