@@ -37,6 +37,9 @@ class BatchScenarioTest {
     /** For each written bid, the catalog version of the latest report. */
     private final List<Long> confirmedVersions = new ArrayList<>();
 
+    /** For each bid, the catalog version of the cell at its handover. */
+    private final List<Long> handoverVersions = new ArrayList<>();
+
     private SimulatedNode gateway;
 
     @BeforeEach
@@ -46,6 +49,7 @@ class BatchScenarioTest {
             @Override
             public void onBid(GatewayProcess process, Caller.Bid bid) {
                 sources.add(bid.source());
+                handoverVersions.add(process.getProtocol().getStatus().catalogVersion());
             }
 
             @Override
@@ -74,7 +78,8 @@ class BatchScenarioTest {
         fixture.runForSeconds(1);
         assertThat(fixture.getSpend().spentMicros()).isEqualTo(fixture.sumSentMicros());
         assertThat(getProcess().getUnansweredCount()).isZero();
-        assertThat(getProcess().getProtocol().getStatus().inFlightRequestCount()).isZero();
+        assertThat(getProcess().getProtocol().getStatus().inFlightRequestCount())
+                .isZero();
         fixture.reconcileReceipts();
     }
 
@@ -99,7 +104,9 @@ class BatchScenarioTest {
 
     @Test
     void batchWaitsForTwoWitnesses() {
-        cluster.listNodes(Role.BIDDER).subList(0, 2).forEach(node -> node.getProcess().pauseFor(Duration.ofMillis(20)));
+        cluster.listNodes(Role.BIDDER)
+                .subList(0, 2)
+                .forEach(node -> node.getProcess().pauseFor(Duration.ofMillis(20)));
         runForMillis(5);
         sources.clear();
         runForMillis(14);
@@ -118,7 +125,7 @@ class BatchScenarioTest {
     }
 
     @Test
-    void noBidIsWrittenAfterTheCellConfirmsAPause() {
+    void pauseBindsAtOnceAndIsConfirmedAfterTheLastWrite() {
         cluster.setDeliveryDelay(_ -> 9_000_000);
         // Reports leave at several offsets from the pause, so that one is due while bids are being written.
         for (int delayMillis = 0; delayMillis < 40; delayMillis += 4) {
@@ -131,7 +138,18 @@ class BatchScenarioTest {
 
             assertThat(reports.getLast().progress().catalogVersion()).isGreaterThan(activeVersion);
             assertThat(confirmedVersions).containsOnly(activeVersion);
+            assertThat(handoverVersions.getLast()).isEqualTo(activeVersion);
         }
+    }
+
+    @Test
+    void replacementOfAWitnessLosesNoRequest() {
+        cluster.addNode(Role.BIDDER, "d");
+        fixture.runForSeconds(1);
+        cluster.listNodes(Role.BIDDER).getFirst().getProcess().kill();
+        fixture.runForSeconds(1);
+
+        assertThat(fixture.answers).containsOnly("bid");
     }
 
     @Test
@@ -146,7 +164,9 @@ class BatchScenarioTest {
         runForMillis(200);
 
         assertThat(otherAnswers).hasSize(1000).containsOnly("bid");
-        assertThat(cluster.getLedger().getSpendReport(1, fixture.scheduler.getEpochMillis()).spentMicros())
+        assertThat(cluster.getLedger()
+                        .getSpendReport(1, fixture.scheduler.getEpochMillis())
+                        .spentMicros())
                 .isEqualTo(1000 * PRICE);
         assertThat(reports.stream()
                         .flatMap(report -> report.ranges().stream())
@@ -155,8 +175,8 @@ class BatchScenarioTest {
     }
 
     private void putCampaign(Campaign.Status status) {
-        cluster.putCampaigns(List.of(
-                SyntheticMatcher.createCampaign(0, 1_000_000 * PRICE, PRICE, PRICE).withStatus(status)));
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(0, 1_000_000 * PRICE, PRICE, PRICE)
+                .withStatus(status)));
     }
 
     private GatewayProcess getProcess() {

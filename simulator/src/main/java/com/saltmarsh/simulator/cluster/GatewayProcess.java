@@ -87,7 +87,8 @@ public final class GatewayProcess extends SimulatedProcess {
         long deadlineNanos = cluster.getConfig().deadline().toNanos();
         // Most simulated budgets are small, so a worker's own rule would leave batches almost untested.
         if (RankedBatch.shouldAdd(ranking, deadlineNanos)
-                || (RankedBatch.canAdd(ranking, deadlineNanos) && scheduler.getRandom().nextBoolean())) {
+                || (RankedBatch.canAdd(ranking, deadlineNanos)
+                        && scheduler.getRandom().nextBoolean())) {
             worker.addRequest(body, arrivalNanos, checkedCaller);
             return;
         }

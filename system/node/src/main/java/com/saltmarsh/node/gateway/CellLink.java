@@ -59,7 +59,9 @@ final class CellLink implements RankedBatch.Sender {
     void submitRequest(WorkerRequest request) {
         Handover handover = openHandoverToCell();
         Ranking ranking = request.getRanking();
-        if (ranking == null || !RankedBatch.shouldAdd(ranking, deadlineNanos) || cell.isSampleDue(request.arrivalNanos)) {
+        if (ranking == null
+                || !RankedBatch.shouldAdd(ranking, deadlineNanos)
+                || cell.isSampleDue(request.arrivalNanos)) {
             handover.requests.add(request);
             return;
         }

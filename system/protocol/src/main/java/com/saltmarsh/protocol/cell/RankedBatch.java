@@ -55,7 +55,8 @@ public final class RankedBatch {
 
     /** Returns whether it also should. The cell needs the runners-up of a campaign with little money to foresee a cascade. */
     public static boolean shouldAdd(Ranking ranking, long deadlineNanos) {
-        return canAdd(ranking, deadlineNanos) && !ranking.impressions().getFirst().listsRunnersUp();
+        return canAdd(ranking, deadlineNanos)
+                && !ranking.impressions().getFirst().listsRunnersUp();
     }
 
     /** The ranking of {@code caller} must pass {@link #canAdd}. */

@@ -1,9 +1,9 @@
 package com.saltmarsh.protocol.cell;
 
-import java.util.Arrays;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Ranking;
+import java.util.Arrays;
 import java.util.List;
 
 /**
