@@ -19,5 +19,7 @@ It had done 2.4 s at readiness, and then took the CPU time that the load had lef
 Both first guesses were wrong: profiles of the pricer's path gain nothing, and neither does a longer warm-up, which keeps the compiler from the CPU as the load does.
 The first version of the experiment had no other bidder, so every warm-up ended early for the outage, and all variants were equal.
 
+The fixed counts of that variant took 20 s on saturated CPUs, and delayed a gateway that restarted beside it until a fault scenario failed. The stages now follow `--warm-up-ms`, whose default with a pricer is 7 s.
+
 **Cost.** On one CPU the bidder is ready about 7 s later, which an autoscaler must allow for. An outage still ends the warm-up after 2 s. A bidder without a pricer is unchanged.
 About 1 s of compilation still follows the first real requests.

@@ -97,7 +97,7 @@ final class BidderCommand implements NodeStartCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Timeouts timeouts = timeoutOptions.toTimeouts();
-        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(500));
+        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(pricerPath == null ? 500 : 7_000));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         PricerJar pricerJar = openPricerJar();
         if (count != null) {

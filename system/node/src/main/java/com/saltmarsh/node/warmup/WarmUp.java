@@ -43,11 +43,6 @@ public final class WarmUp {
     /** After a single round, a node on busy CPUs times out requests in its first second. See journal/start.md. */
     private static final int MIN_ROUND_COUNT = 5;
 
-    /** The optimizing compiler takes a method after 5,000 calls. */
-    private static final int PRICER_ROUND_COUNT = 15;
-
-    private static final Duration COMPILER_TIMEOUT = Duration.ofSeconds(10);
-
     /** The limit while no cell bids. It leaves time for the first bid within 5 s of the start. */
     private static final Duration OUTAGE_TIME_LIMIT = Duration.ofSeconds(2);
 
@@ -97,7 +92,7 @@ public final class WarmUp {
             throws InterruptedException {
         runUntilOutage(
                 traffic -> pricerJar == null
-                        ? runBidderStage(context, /* pricerJar= */ null, minRoundCount, traffic)
+                        ? runBidderStage(context, /* pricerJar= */ null, traffic)
                         : runPricerStages(context, pricerJar, traffic),
                 hasOutage);
     }
@@ -108,9 +103,10 @@ public final class WarmUp {
      */
     private int runPricerStages(NodeContext context, PricerJar pricerJar, WarmUpTraffic traffic)
             throws IOException, InterruptedException, TimeoutException {
-        var _ = AuctionWarmUp.runAuctions(traffic, () -> isCancelled);
-        int roundCount = runBidderStage(context, pricerJar, Math.max(minRoundCount, PRICER_ROUND_COUNT), traffic);
-        CompilerPriority.waitUntilIdle(COMPILER_TIMEOUT);
+        long auctionNanos = duration.toNanos() / 3;
+        var _ = AuctionWarmUp.runAuctions(traffic, () -> isCancelled || System.nanoTime() - startNanos > auctionNanos);
+        int roundCount = runBidderStage(context, pricerJar, traffic);
+        CompilerPriority.waitUntilIdle(duration);
         return roundCount;
     }
 
@@ -152,7 +148,7 @@ public final class WarmUp {
     }
 
     private int runBidderStage(
-            NodeContext context, @Nullable PricerJar pricerJar, int stageRoundCount, WarmUpTraffic traffic)
+            NodeContext context, @Nullable PricerJar pricerJar, WarmUpTraffic traffic)
             throws IOException, InterruptedException, TimeoutException {
         var caller = new ReleasingCaller(new Semaphore(MAX_IN_FLIGHT_REQUESTS));
         try (var cluster = new WarmUpCluster(
@@ -163,7 +159,7 @@ public final class WarmUp {
                 /* embedsBidder= */ false,
                 pricerJar,
                 DiscardingReceiptLog::new)) {
-            return runRounds(cluster, duration, stageRoundCount, () -> {
+            return runRounds(cluster, duration, minRoundCount, () -> {
                 for (byte[] body : traffic.bodies()) {
                     if (isCancelled) {
                         break;
