@@ -147,8 +147,7 @@ public final class WarmUp {
         }
     }
 
-    private int runBidderStage(
-            NodeContext context, @Nullable PricerJar pricerJar, WarmUpTraffic traffic)
+    private int runBidderStage(NodeContext context, @Nullable PricerJar pricerJar, WarmUpTraffic traffic)
             throws IOException, InterruptedException, TimeoutException {
         var caller = new ReleasingCaller(new Semaphore(MAX_IN_FLIGHT_REQUESTS));
         try (var cluster = new WarmUpCluster(
