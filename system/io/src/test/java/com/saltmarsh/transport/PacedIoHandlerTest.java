@@ -64,6 +64,8 @@ class PacedIoHandlerTest {
 
     private Socket connectLoop(Duration pollInterval) throws Exception {
         loop = EventLoops.createPacedGroup("test", 1, pollInterval).next();
+        // Without any timer, Netty limits each wait to a second.
+        var _ = loop.schedule(() -> {}, 1, TimeUnit.DAYS);
         try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             var channel = EventLoops.createClientChannel();
             channel.pipeline().addLast(new SimpleChannelInboundHandler<Object>() {
