@@ -1,3 +1,5 @@
+Superseded by [worker-overload.md](worker-overload.md) for the delay of refusals, the order of reads, and forwarding.
+
 # Admission in the workers
 
 ## Problem
