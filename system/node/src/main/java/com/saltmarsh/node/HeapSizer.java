@@ -18,13 +18,14 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Keeps a ZGC heap within memory that has been touched, because a first touch takes up to 20 µs per page on a virtual
- * machine, which saturates an event loop. The heap grows beyond that only to twice its live data, or ZGC would collect
+ * machine, which saturates an event loop. The heap grows beyond that only to 1.5 to 2 times its live data, or ZGC would collect
  * continuously. See journal/speed.md.
  */
 public final class HeapSizer {
     private static final String SOFT_LIMIT_OPTION = "SoftMaxHeapSize";
     private static final long INTERVAL_MILLIS = 500;
-    private static final long DEFAULT_SOFT_LIMIT_BYTES = 1536L << 20;
+    private static final long DEFAULT_SOFT_LIMIT_BYTES = Long.getLong("saltmarsh.softHeapMebibytes", 1536) << 20;
+    private static final long MIN_LARGE_HEADROOM_BYTES = 512 << 20;
     private static final int ALLOCATION_BYTES = 64 << 10;
 
     /** The rest of the touched memory is for relocation, and for what is allocated during a cycle. */
@@ -108,8 +109,10 @@ public final class HeapSizer {
         MemoryUsage oldGeneration =
                 cycle == null ? null : cycle.getMemoryUsageAfterGc().get("ZGC Old Generation");
         if (oldGeneration != null) {
+            long liveBytes = oldGeneration.getUsed();
+            long headroomBytes = Math.min(liveBytes, Math.max(MIN_LARGE_HEADROOM_BYTES, liveBytes / 2));
             long limitBytes = Math.min(
-                    Math.max(2 * oldGeneration.getUsed(), minLimitBytes),
+                    Math.max(liveBytes + headroomBytes, minLimitBytes),
                     Runtime.getRuntime().maxMemory());
             JVM.setVMOption(SOFT_LIMIT_OPTION, Long.toString(limitBytes));
         }
