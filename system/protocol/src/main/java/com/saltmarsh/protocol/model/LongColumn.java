@@ -69,6 +69,15 @@ public final class LongColumn implements Writable {
         return value;
     }
 
+    /** Moves {@code amount} between two values of one page, such as two fields of a record whose size is a power of two. */
+    public void transfer(int fromIndex, int toIndex, long amount) {
+        long[] page = getOwnedPage(fromIndex >> pageShift);
+        int fromOffset = fromIndex & (pageSize - 1);
+        int toOffset = fromOffset + toIndex - fromIndex;
+        page[fromOffset] = Math.subtractExact(page[fromOffset], amount);
+        page[toOffset] = Math.addExact(page[toOffset], amount);
+    }
+
     private long[] getOwnedPage(int pageIndex) {
         return pageIndex < pages.length && isOwned[pageIndex] ? pages[pageIndex] : clonePage(pageIndex);
     }

@@ -305,6 +305,10 @@ final class Placement {
 
     /** Asks bidders to move. Successive values of {@code round} try a swap for each bidder in turn. */
     void rebalanceCells(int round) {
+        // While a fleet starts, every cell is below the floor, and would search all others.
+        if (bidders.isEmpty()) {
+            return;
+        }
         List<Group> bySize = new ArrayList<>(groups.values());
         bySize.sort(Comparator.comparingInt(Group::size));
         for (Group target : bySize) {

@@ -10,7 +10,15 @@ import org.junit.jupiter.api.Test;
 
 class NarrowColumnTest {
     private static final long[] VALUES = {
-        0, 1, -1, Integer.MAX_VALUE, Integer.MAX_VALUE + 1L, Integer.MIN_VALUE, Integer.MIN_VALUE - 1L, 1L << 32, -1L << 60
+        0,
+        1,
+        -1,
+        Integer.MAX_VALUE,
+        Integer.MAX_VALUE + 1L,
+        Integer.MIN_VALUE,
+        Integer.MIN_VALUE - 1L,
+        1L << 32,
+        -1L << 60
     };
 
     @Test
@@ -30,7 +38,8 @@ class NarrowColumnTest {
             expected.write(expectedBytes);
             assertThat(encodeColumn(column)).isEqualTo(expectedBytes.toByteArray());
             assertThat(encodeColumn(copy)).isEqualTo(previousBytes);
-            assertThat(encodeColumn(NarrowColumn.read(new WireReader(previousBytes)))).isEqualTo(previousBytes);
+            assertThat(encodeColumn(NarrowColumn.read(new WireReader(previousBytes))))
+                    .isEqualTo(previousBytes);
         }
     }
 
