@@ -80,6 +80,22 @@ class ThrottledCampaignTest {
     }
 
     @Test
+    void reachesANewCellWhileEveryOtherHasMoney() {
+        startFlight(1_000_000, true, Duration.ofHours(1));
+        fixture.runForSeconds(2);
+        SimulatedNode gateway = fixture.cluster.addNode(Role.GATEWAY, "new-host");
+        scheduler.runUntil(
+                "the gateway is ready",
+                Duration.ofSeconds(10),
+                () -> gateway.getProcess().isReady());
+
+        sendRequestsEvery(Duration.ofMillis(100), () -> gateway);
+        fixture.runForSeconds(2);
+
+        assertThat(fixture.answers).contains("bid").doesNotContain("no-match");
+    }
+
+    @Test
     void returnsItsMoneyAtAPause() {
         startFlight(100_000, true);
         sendRequestsEvery(Duration.ofMillis(5), gateways::getFirst);
@@ -93,6 +109,10 @@ class ThrottledCampaignTest {
     }
 
     private void startFlight(int priceCount, boolean embedsBidder) {
+        startFlight(priceCount, embedsBidder, Duration.ofSeconds(FLIGHT_SECONDS));
+    }
+
+    private void startFlight(int priceCount, boolean embedsBidder, Duration duration) {
         fixture = new ScenarioFixture(
                 Durability.LOCAL, WitnessPolicy.DEFAULT, Duration.ofMillis(10), List.of(""), embedsBidder);
         scheduler = fixture.scheduler;
@@ -103,7 +123,7 @@ class ThrottledCampaignTest {
         fixture.runForSeconds(3);
         Instant startTime = Instant.ofEpochMilli(scheduler.getEpochMillis() + 1000);
         campaign = SyntheticMatcher.createCampaign(CAMPAIGN_INDEX, priceCount * PRICE, PRICE, PRICE)
-                .withFlight(startTime, startTime.plusSeconds(FLIGHT_SECONDS))
+                .withFlight(startTime, startTime.plus(duration))
                 .withPacing(new Pacing(Pacing.Mode.EVEN, Pacing.NO_DAILY_BUDGET, "UTC"));
         fixture.cluster.putCampaigns(List.of(campaign));
         fixture.runForSeconds(1);

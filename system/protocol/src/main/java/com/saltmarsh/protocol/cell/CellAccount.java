@@ -1,11 +1,9 @@
 package com.saltmarsh.protocol.cell;
 
-import com.saltmarsh.campaign.CampaignCodec;
 import com.saltmarsh.protocol.SlicePolicy;
 import com.saltmarsh.protocol.Timeouts;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.RefusedPrice;
-import com.saltmarsh.wire.WireFormatException;
 
 /** One campaign's money in a cell. */
 final class CellAccount {
@@ -132,18 +130,11 @@ final class CellAccount {
         return refusedGrantMicros == RefusedPrice.THROTTLED;
     }
 
-    /** Returns whether the campaign is even or has a daily budget. An unreadable campaign does not bid. */
+    /** Returns whether the campaign is even or has a daily budget. */
     boolean isPaced() {
         if (pacingRevision != revision) {
             pacingRevision = revision;
-            try {
-                isPaced = !entry.definition().isList()
-                        && CampaignCodec.decodeHead(entry.definition().matchingBytes())
-                                .pacing()
-                                .isLimited();
-            } catch (WireFormatException _) {
-                isPaced = false;
-            }
+            isPaced = entry.definition().isPaced();
         }
         return isPaced;
     }

@@ -113,6 +113,15 @@ public record CampaignDefinition(
                         .contains(listId);
     }
 
+    /** Returns whether the campaign is even or has a daily budget. An unreadable campaign does not bid. */
+    public boolean isPaced() {
+        try {
+            return !isList() && CampaignCodec.decodeHead(matchingBytes).pacing().isLimited();
+        } catch (WireFormatException _) {
+            return false;
+        }
+    }
+
     /** Decodes the whole campaign, markup included. */
     public Campaign toCampaign(long budgetMicros) {
         return decodeCampaign(matchingBytes, markupBytes).withBudgetMicros(budgetMicros);

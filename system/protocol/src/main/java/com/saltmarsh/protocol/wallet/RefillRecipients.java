@@ -10,13 +10,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The serving cells to which a {@link ReleaseDistributor} sends refills, in descending order of traffic. */
+/** The cells to which a {@link ReleaseDistributor} sends refills, in descending order of traffic. */
 final class RefillRecipients {
     /** One cell, and the refills that wait for its next report, by campaign. */
     static final class Recipient {
         final CellLease lease;
         final SliceBalances.CellBalances balances;
         final Int2LongLinkedOpenHashMap queuedRefills = new Int2LongLinkedOpenHashMap();
+        /** The throttled campaigns below this index have been queued for a probe since the cell became a recipient. */
+        int probedCount;
+
         boolean isRemoved;
         private double recentOfferCount;
 
@@ -67,7 +70,9 @@ final class RefillRecipients {
         cells = new ArrayList<>();
         for (CellSession session : sessions.getAll()) {
             CellLease lease = sessions.findGrantableLease(session);
-            if (lease != null && session.phase == CellPhase.SERVING && sessions.isResponsive(session)) {
+            if (lease != null
+                    && (session.phase == CellPhase.SERVING || session.phase == CellPhase.WARMING_UP)
+                    && sessions.isResponsive(session)) {
                 Recipient cell =
                         bySession.computeIfAbsent(session, _ -> new Recipient(lease, slices.getBalances(lease)));
                 cell.isRemoved = false;

@@ -32,7 +32,7 @@ final class ReleaseDistributor {
     private static final int CELLS_PER_STEP = 4;
 
     private static final int MAX_REFILLS_PER_REVIEW = 8;
-    /** Further probes wait until no timer is due, so that a start of all campaigns delays no requested refill. */
+    /** Without known demand, further probes wait until no timer is due, so that a start of all campaigns delays no requested refill. */
     private static final int MAX_PROBES_PER_REVIEW = 2;
 
     private static final long RETRY_MILLIS = 25;
@@ -53,6 +53,8 @@ final class ReleaseDistributor {
         long surplusSinceMillis = NEVER;
         /** When a cell last requested a refill, or the throttling began. */
         long activeMillis;
+        /** A cell has requested a refill, so the others probably have demand too. */
+        boolean hasDemand;
     }
 
     private final CampaignTable campaigns;
@@ -220,6 +222,7 @@ final class ReleaseDistributor {
         if (cell != null && !cell.queuedRefills.containsKey(campaignIndex) && !hasRequest(throttle, cell)) {
             throttle.requests.add(new RefillRequest(cell, micros));
             throttle.activeMillis = allocator.getEpochMillis();
+            throttle.hasDemand = true;
             if (throttle.requests.size() == 1) {
                 distributeMoney(campaignIndex, throttle, /* canEnd= */ false);
             }
@@ -266,6 +269,15 @@ final class ReleaseDistributor {
             while (!removed.queuedRefills.isEmpty()) {
                 timers.setTimer(removed.queuedRefills.firstIntKey(), nowMillis);
                 dequeueRefill(removed);
+            }
+        }
+        for (Recipient cell : recipients.getCells()) {
+            // A cell that is new, or was silent and lost its requests, needs a probe of every campaign.
+            int endIndex = Math.min(cell.lease.getAdoptedCount(), cell.probedCount + MAX_STEPS_PER_TICK);
+            for (; cell.probedCount < endIndex; cell.probedCount++) {
+                if (isThrottled(cell.probedCount)) {
+                    probeBacklog.add(cell.probedCount);
+                }
             }
         }
         // Money that is assigned long before its delivery may miss the cells that have requested it meanwhile.
@@ -355,13 +367,13 @@ final class ReleaseDistributor {
             throttle.requests.remove(request);
         }
         if (freeMicros >= batchMicros) {
-            long probedMicros = queueProbes(campaignIndex, throttle, freeMicros, MAX_PROBES_PER_REVIEW);
+            long probedMicros = queueProbes(
+                    campaignIndex,
+                    throttle,
+                    freeMicros,
+                    throttle.hasDemand ? recipients.size() : MAX_PROBES_PER_REVIEW);
             if (probedMicros == 0) {
-                // Every cell has money, or has yet to learn of the campaign.
-                return recipients.getCells().stream().anyMatch(cell -> cell.lease.getAdoptedCount() <= campaignIndex)
-                                || recipients.size() == 0
-                        ? allocator.getEpochMillis() + PacingPolicy.IDLE_TIMEOUT_MILLIS / 4
-                        : NEVER;
+                return NEVER; // Every cell has money, and requests more when it has spent half.
             }
             freeMicros -= probedMicros;
         }
@@ -389,7 +401,7 @@ final class ReleaseDistributor {
         for (int index = 0; index < recipients.size() && totalMicros + probeMicros <= freeMicros; index++) {
             Recipient cell = recipients.getProbedCell(campaignIndex, index);
             if (cell.lease.getAdoptedCount() > campaignIndex
-                    && cell.getExpectedMicros(campaignIndex) < pricing.bidPriceMicros()) {
+                    && cell.getExpectedMicros(campaignIndex) < pricing.maxPriceMicros()) {
                 if (totalMicros == maxCount * probeMicros) {
                     probeBacklog.add(campaignIndex);
                     break;

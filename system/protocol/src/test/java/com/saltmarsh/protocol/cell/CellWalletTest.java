@@ -59,6 +59,17 @@ class CellWalletTest {
     }
 
     @Test
+    void requestsAThrottledRefillEvenDuringABurst() {
+        wallet.applyNotice(new BudgetNotice(new Amounts(), createAmounts(-1), false));
+        CellAccount account = wallet.findAccount(0);
+        account.expectBurst(ticker.getRunningNanos());
+
+        wallet.addDemand(account, PRICE);
+
+        assertThat(wallet.takeRefillRequests(new Amounts()).size()).isOne();
+    }
+
+    @Test
     void restatesABalanceThatAVoidOfferRaisedAfterItsReport() {
         receiveRefill(10 * PRICE);
         CellAccount account = wallet.findAccount(0);
