@@ -212,7 +212,14 @@ class UpgradeIT {
     private void assertDataIsComplete() throws IOException {
         assertResponse("/v1/campaigns:export", "campaigns", "version");
         assertResponse("/v1/receipts", "receipts", "adjustment_id", "advertiser_id", "invoice_date");
-        assertResponse("/v1/spend?allow_stale=true", "spend", "leased_micros", "available_micros", "as_of", "stale");
+        assertResponse(
+                "/v1/spend?allow_stale=true",
+                "spend",
+                "leased_micros",
+                "available_micros",
+                "today_spent_micros",
+                "as_of",
+                "stale");
         assertThat(wallet.getJson("/v1/receipts:reconcile").path("reconciled").asBoolean())
                 .isTrue();
         if (release.equals("0.1.0")) {
