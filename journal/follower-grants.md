@@ -51,5 +51,5 @@ So followers answer from 48 cells on. With fewer, they only add processes whose 
 ## Costs
 
 A fenced cell holds back an allowance and 32 prices of every campaign until it is closed, a write-off charges them, and spend reports of all
-campaigns are stale while it is in doubt. When any gateway disconnects, each follower starts a new delegation, and most of the wallet's part is
+campaigns are stale while it is in doubt. When a gateway disconnects, the follower that has sent it grants starts a new delegation (at first both did), and that follower's share is
 out of reach until the cells' next reports. Real processes ran this only with three gateways, in the fault suite.
