@@ -47,9 +47,9 @@ Each holds over 3% of a budget. A stall of a few milliseconds left one of them b
 | 8 cells, `stalling` | 688; 1,732; 1,141; 120 | 598; 1,971; 933; 16 | 907; 1,834; 958; 112 |
 | 8 cells, `tunneled`, 62,500 requests/s | 5,466; 2,133; 3,123 | 1,337; 460; 8,698 | |
 
-With short stalls, 14 campaigns of these runs broke P5 at 25%, and none at 40%. Long stalls cost the same under every split. The part is now `8 / N` up to 40%, which
-also removes a special case. **It costs grants:** 22% of a cascade's bids instead of 13%, and 16% more packets at the leader. Real processes do not show the gain:
-their two runs differed tenfold in timeouts, and missed 0.096% before and 0.31% after. In the second, 582 of 711 misses fell into three stalls of gateways, of about 40 ms.
+With short stalls, 13 campaigns of these runs broke P5 at 25%, and none at 40%. Long stalls cost the same under every split. The part is now `8 / N` up to 40%, which
+also removes a special case. **It costs grants:** 22% of a cascade's bids instead of 13%, and 15% more packets at the leader. Real processes do not show the gain:
+their two runs differed tenfold in timeouts, and missed 0.096% before and 0.31% after. In the second, 582 of 698 misses fell into three stalls of gateways, of about 40 ms.
 
 ## Pricers
 
