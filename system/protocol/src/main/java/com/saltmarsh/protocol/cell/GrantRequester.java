@@ -39,11 +39,11 @@ final class GrantRequester {
     /** While the gateway's own batches follow each other this closely, a bidder's request would only hold the next one back. */
     private static final long BURST_GAP_NANOS = 10_000_000;
 
-    /** A round trip above this share of the deadline indicates a queue at the wallet, which early batches would lengthen. */
-    private static final double MAX_IDLE_ROUND_TRIP_SHARE = 0.3;
-
-    /** An answer that takes this share of the deadline is overdue. */
-    private static final double OVERDUE_SHARE = 0.33;
+    /**
+     * Answers that take this share of the deadline indicate a queue at the wallet or an unsteady network. Early batches would
+     * then lengthen the queue, and late fallbacks would time out. See journal/slice-tuning.md.
+     */
+    private static final double SLOW_ANSWER_SHARE = 0.3;
 
     private final long leaseId;
     private final OfferFunder funder;
@@ -70,6 +70,8 @@ final class GrantRequester {
 
     /** The moving average of the time from the gateway's request to its answer. */
     private long roundTripNanos;
+
+    private long roundTripDeviationNanos;
 
     /** The time before its cutoff at which an offer last had to take its fallback. */
     private long fallbackMarginNanos;
@@ -225,9 +227,23 @@ final class GrantRequester {
      */
     private long computeSlackNanos(AwaitedGrant awaited, long nowNanos) {
         long slackNanos = computeFallbackDelayNanos(awaited, nowNanos) - roundTripNanos;
-        return roundTripNanos < deadlineNanos * MAX_IDLE_ROUND_TRIP_SHARE && slackNanos > -roundTripNanos / 4
+        return isRoundTripShort() && slackNanos > -roundTripNanos / 4
                 ? slackNanos - roundTripNanos / 8
                 : Long.MAX_VALUE;
+    }
+
+    private boolean isRoundTripShort() {
+        return roundTripNanos + 4 * roundTripDeviationNanos < deadlineNanos * SLOW_ANSWER_SHARE;
+    }
+
+    private void recordRoundTrip(long sampleNanos) {
+        long errorNanos = Math.min(deadlineNanos, sampleNanos) - roundTripNanos;
+        if (roundTripNanos == 0) {
+            roundTripNanos = errorNanos;
+        } else {
+            roundTripNanos += errorNanos / 16;
+            roundTripDeviationNanos += (Math.abs(errorNanos) - roundTripDeviationNanos) / 64;
+        }
     }
 
     private long computeFallbackDelayNanos(AwaitedGrant awaited, long nowNanos) {
@@ -274,8 +290,7 @@ final class GrantRequester {
     private void onAnswer(OfferId offerId, @Nullable Grant grant, Consumer<PendingRequest> continuation) {
         AwaitedGrant awaited = matcher.matchAnswer(offerId, grant, clock.getNanos());
         if (awaited != null && !awaited.isFromBidder) {
-            long sampleNanos = Math.min(deadlineNanos, clock.getNanos() - awaited.sendNanos);
-            roundTripNanos += roundTripNanos == 0 ? sampleNanos : (sampleNanos - roundTripNanos) / 16;
+            recordRoundTrip(clock.getNanos() - awaited.sendNanos);
         }
         if (awaited != null) {
             applyAnswer(awaited, grant, continuation);
@@ -322,15 +337,15 @@ final class GrantRequester {
      * <p>An offer keeps time to store a runner-up's receipt, within a quarter of the request's timeout.
      */
     long fundOverdueOffers(long nowNanos, long averageStoreNanos, Consumer<PendingRequest> continuation) {
-        // A runner-up's receipt waits for up to two syncs. If a burst's grants are overdue, a slow one would time out
+        // A runner-up's receipt waits for up to two syncs. If a burst's grants are late, a slow sync would time out
         // many
         // requests at once. While they are not, the earlier fallback would only discard grants that are about to
         // arrive.
         // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
-        boolean isBurstOverdue =
-                hasGrantBurst() && matcher.getOldestWaitNanos(nowNanos) >= deadlineNanos * OVERDUE_SHARE;
+        boolean isBurstLate = hasGrantBurst()
+                && (!isRoundTripShort() || matcher.getOldestWaitNanos(nowNanos) >= deadlineNanos * SLOW_ANSWER_SHARE);
         fallbackMarginNanos = Math.max(
-                Math.max((isBurstOverdue ? 3 : 2) * averageStoreNanos, deadlineNanos - LONG_DEADLINE_NANOS),
+                Math.max((isBurstLate ? 3 : 2) * averageStoreNanos, deadlineNanos - LONG_DEADLINE_NANOS),
                 deadlineNanos / 20);
         for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
             AwaitedGrant awaited = fallbackQueue.element();

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +42,22 @@ class GrantTimingTest extends CellFixture {
         grants.fundOverdueOffers(clock.getNanos(), STORE_NANOS, _ -> {});
 
         assertThat(offers).allMatch(pending -> pending.needsFunding() != isFunded);
+    }
+
+    @Test
+    void sendsNoEarlyBatchWhileRoundTripsVary() {
+        for (int count = 0; count < 64; count++) {
+            requestGrant(0);
+            advanceMicros(count % 2 == 0 ? 3000 : 1000);
+            grants.onGrantReply(createGrantReply(count, WINNER), _ -> {});
+        }
+        leader.takeMessages(GrantBatch.class);
+        requestGrant(0);
+        advanceMicros(1000);
+
+        requestGrant(5500);
+
+        assertThat(leader.takeMessages(GrantBatch.class)).hasSize(1);
     }
 
     private void advanceMicros(long micros) {
