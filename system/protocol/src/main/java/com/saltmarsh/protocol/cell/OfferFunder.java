@@ -148,6 +148,7 @@ final class OfferFunder {
         boolean usesGrant = !pending.awaitingGrant && unusedGrants.tryDebit(account, candidate.priceMicros());
         if (!usesGrant) {
             wallet.debitAccount(account, candidate.priceMicros());
+            wallet.refillIfThrottled(account);
         }
         pending.funding = new PendingOffer.Funding(
                 account,

@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.message.CellMessage.GrantBatch;
 import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.RefusedPrice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,22 @@ class OfferFunderTest extends CellFixture {
         assertThat(receiveOffer().funding.source()).isEqualTo(FundingSource.ON_DEMAND);
         assertThat(receiveOffer().funding).isNull();
         assertThat(unusedGrants.cancelGrants()).containsExactly(Grant.createCancellation(1, 0, WINNER));
+    }
+
+    @Test
+    void requestsARefillForAThrottledRunnerUpThatSpendsItsLastPrice() {
+        var refusals = new Amounts();
+        refusals.add(WINNER, 1);
+        refusals.add(RUNNER_UP, RefusedPrice.THROTTLED);
+        wallet.applyNotice(new BudgetNotice(new Amounts(), refusals, false));
+        wallet.creditAccount(wallet.getAccount(RUNNER_UP), PRICE);
+        wallet.takeRefillRequests(new Amounts());
+
+        assertThat(addOffer().funding.account().campaignIndex).isEqualTo(RUNNER_UP);
+
+        Amounts requests = wallet.takeRefillRequests(new Amounts());
+        assertThat(requests.size()).isOne();
+        assertThat(requests.getCampaignIndex(0)).isEqualTo(RUNNER_UP);
     }
 
     @Test
