@@ -16,7 +16,7 @@ The second change after a barrier therefore covers every bid before it. A report
 
 **Test.** `ReportAgeTest`.
 
-**Cost.** Ten read barriers a second on each replica, and a second one for a campaign list or an explanation. A silent cell's reports are refused about
+**Cost.** The interval has since [become 250 ms](background-cpu.md). Then it was ten read barriers a second on each replica, and a second one for a campaign list or an explanation. A silent cell's reports are refused about
 100 ms earlier. A replica that has just caught up delays a report until it has seen two or three reports of each cell, for at most 20 more barriers, 20 ms apart.
 
 **Limit.** Schedules, receipt times and invoice days remain on wall clocks. A replica that differs from the leader by over 2 s still refuses reports.

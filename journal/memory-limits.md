@@ -35,4 +35,21 @@ A bidder with `-Xmx160m` and that catalog logged "154 MiB of its maximum heap of
 ## Limits
 
 No kernel enforced these limits. Direct buffers have no bound below the heap's size, because one would halt nodes that
-fit today. A wallet does not refuse an import that its heap cannot hold.
+fit today.
+
+## Imports that do not fit
+
+A replica exited with an `OutOfMemoryError` in such an import. `ImportHeapCheck` now estimates the need before parsing. If that and the used heap exceed 90% of the maximum,
+it collects, compares again, and answers 413 with the figures. The old generation's last size was no option, because it can predate several imports.
+
+The largest heap after a collection, above that before the request, with a major collection every 50 ms. It includes the body and floating garbage.
+
+| file | MB | measured, MiB | body and estimate, MiB |
+|---|---|---|---|
+| NDJSON, 100,000 minimal campaigns | 17 | 240 | 275 |
+| NDJSON, 6,000 of 10 KB | 61 | 290 | 300 |
+| CSV, 100,000 minimal rows | 3 | 300, and once 540 | 220 |
+| CSV, 6,000 of 10 KB, with a character beyond Latin-1 | 60 | 800 | 590 |
+
+The CSV estimates are below the measured peaks, because those have more garbage; no smallest working heap was searched. Only the receiving replica is checked,
+the body is in memory before the check, and neither single edits nor imports that need under 8 MiB are refused.

@@ -6,57 +6,69 @@ bids/s; 256 leases open in 5 s.
 
 ```sh
 WALLET_CPUS=4 benchmarks/wallet-ceiling --cells 128 --bidders 8000 --leader-only-bidders --campaigns 400000 --threads 8 \
-  --rates 1000000,2000000 --kill-leader-rate 1000000
+  --rates 1000000,2000000 --warm-up-seconds 15 --step-seconds 18 --kill-leader-rate 1000000
 ```
 
 The generator needs 24,000 file descriptors without `--leader-only-bidders`. 40% of the campaigns have small budgets, which get a
-refill for every tenth bid and all grants. Synthetic cells ask the leader for grants, never a follower.
+refill for every tenth bid. Another 10% have 200 prices for each cell, and get the grants.
 
 ## Results
 
-One run each on an idle 32-core virtual machine. `--refill-share 0.02` is the share that the simulator shows under Zipf demand, and the
-default of 0.1 is above its share with floors.
+One run each on a 32-core virtual machine. In the later run its CPUs waited for the host's for 6% of their time.
 
-| refill share | bids/s | leader's loop | report p50; p99, ms | grant p50; p99, ms | largest resident size, GB |
+| version | bids/s | leader's loop | report p50; p99, ms | grant p50; p99, ms | largest resident size, GB |
 |---|---|---|---|---|---|
-| 0.1 | 1,000,000 | 76% | 14; 127 | 1.7; 29 | 2.24 |
-| 0.02 | 1,000,000 | 61% | 8; 67 | 0.8; 29 | 2.07 |
-| 0.02 | 2,000,000 | 86% | 18; 103 | 2.9; 25 | 2.10 |
+| Grants at the leader | 1,000,000 | 76% | 14; 127 | 1.7; 29 | 2.24 |
+| The same with `--refill-share 0.02` | 1,000,000 | 61% | 8; 67 | 0.8; 29 | 2.07 |
+| The same | 2,000,000 | 86% | 18; 103 | 2.9; 25 | 2.10 |
+| **With the changes below** | 1,000,000 | 81% | 14; 135 | 0.4; 5.4 | 1.88 |
+| The same | 2,000,000 | 96% | 321; 621 | 0.7; 12 | 1.88 |
 
-- **2,000,000 bids/s holds only with the lower share.** With 0.1, an earlier run collapsed: reports took 1.7 s, so slices ran out, and
-  the cells sent 43,000 grant batches/s, in 3.1 GB. Its CPUs also waited for the host's for 24% of the time. The overload outlasted a return
-  to 1,000,000 bids/s, reports were current 8.1 s after a kill, and the final comparison of spend failed on stale reports.
-- **The grant and memory targets are missed.** Grants wait behind reports on the leader's loop. The percentiles are those of the answered grants, whose
-  share these runs did not record.
-- **The leader's kill** fenced no cell, and reports were current after 1.3 s with both shares. In the 6 s after it, 13% and 74% of the grants were answered.
-- **Opening 256 leases** took 5.4 s, and 128 took 3.2 to 4.4 s.
-- The ledger's spend equalled the funded bids in both runs of the table.
+- **2,000,000 bids/s holds, without slack.** Every bid was funded and every grant answered, but reports queue, and take 0.6 s of the 0.75 s fence timeout. With grants
+  at the leader that rate collapsed: reports took 1.7 s, slices ran out, and the cells sent 43,000 grant batches/s.
+- **The memory target is met, and the grant target missed.** 90% of the grants took 1.5 ms or less. The window had a snapshot; the tail was not traced.
+- **The leader's kill** fenced no cell, and reports were current after 1.2 s. In the 6 s from the kill, 39% of the grants were answered (13% before). The new leader's loop was at 88%, and it
+  drops grants while commits lag by 100 ms. It also lends a campaign only when its sweep reaches it, which takes 8 s, so followers answered only 14% of those.
+- **Opening 256 leases** took 7.5 s (5.4 s before), and 128 took 4.3 s. The cause of that increase was not separated: pacing, the added budgets and the smaller heap are all new. The last change below came after this run.
+- The ledger's spend equalled the funded bids.
+
+## Changes
+
+Only the memory and the figures of `LedgerCost` (128 cells, shared CPUs, so ±10%) separate one change from the others.
+
+| change | gain |
+|---|---|
+| Synthetic cells use the gateway's `GrantRoute`, and return recalled money | Followers answer all grants. At first they answered none: the leader lends only budgets under 256 prices for each cell, and the small ones have 625. Hence the added 10%, which make the workload heavier |
+| Their stores' address refuses connections | It was a replica's, so the leader's tasks made failing TLS handshakes, which took about 9% of a lone replica's CPU time. No synthetic cell stores a membership, then or now |
+| `YieldingExecutor`: messages pass a group of committed entries after 0.2 ms | Not measured alone. A grant could wait for 64 entries |
+| `Holdback` groups equal leases. After an election each refill visited all 128 | A new leader's first 2 s take 1.38 s of its thread, like any 2 s; they took 1.46 against 1.27 |
+| Differences in 32 bits (`NarrowColumn`) | Live heap 555 MB with 159,000 rows; it was 613 MB with 123,000 |
+| A soft heap limit of 1,280 MiB, then the live data plus 512 MiB instead of twice that data | With 64-bit differences, followers had 1.74 GB instead of over 1.9, but the leader collected continuously and reached 2.1 |
+| Delivery rates and the search for late receipts take no query snapshot | The leader copies its accounts 1.5 times a second instead of 2.5, and a follower never |
+| Large pages for differences, and a prefetch of both cache lines of a standing slice | No gain beyond the noise, although the profile predicted 7% |
+| Adoption with fewer page lookups, and no search for spare bidders while there are none | 256 leases take 5.0 s of the thread. Before, 128 took 2.9 s |
+| Not kept: generational Shenandoah with huge pages | 0.64 to 0.69 s/s, as with ZGC, and 0.9 s/s during a collection |
 
 ## Where the time goes
 
-A leader's loop at 700,000 bids/s, on shared CPUs:
+A lone replica's loop at 800,000 bids/s, on shared CPUs. The profile is flat, and most of it is cache misses.
 
 | share | work |
 |---|---|
-| 33% | Applying reports, which followers do too. Over half of it is validation, mostly the cache misses that it takes first |
-| 25% | Checking a report, sizing its refills and encoding the entry |
-| 15% | After the commit: stated balances, and the reply with its check for isolated bidders |
-| 6% | Reviews |
-| 4% | Query snapshots |
+| 34% | Applying reports, which followers do too. Over half of it is validation, which takes the misses first |
+| 30% | Checking a report, sizing its refills and encoding the entry |
+| 14% | After the commit: stated balances, and the reply |
+| 10% | Reviews |
 
-Background tasks take about 2.5 query snapshots a second. After each, the loop clones the 38 MB of accounts, which was a quarter of the
-process's allocation of 360 MB/s. The heap's soft limit is twice the old generation, so that garbage sets the resident size. The live
-heap is about 600 MB. The samples of delivery rates kept five more copies of the accounts, 190 MB, and now keep only the spend.
+## Remaining scans
 
-## A small cluster
-
-Under `bin/benchmark --rate 8000`, the leader's loop took 9% of a core, and half of that was the sweep, which reviewed 51,000
-campaigns a second whatever the load. It now skips a campaign whose pool shows that it is far from exhaustion. In `LedgerCost`, where 40% of the
-campaigns have no pool, the idle thread fell from 0.054 to 0.037 s/s in a concurrent pair of runs. The rest of a replica's CPU there was
-Raft's threads, the compiler, the receipt store and the load generator's queries.
+- A snapshot writes leases times rows, but that is at most a tenth of its 460 MB. The catalog is most of it. It runs at low priority, for 1 to 2.5 s.
+- A lease's close visits every campaign, for 35 to 60 ms. It must return each standing slice to its pool, so only spreading it over several entries would help.
+- The wait for an import to bind visits leases only while one lacks the revision, in tasks of 1,000 campaigns.
 
 ## What to try next
 
 1. Renew small budgets too, with a pool that grants can use. By the profile, a refill costs roughly ten renewals.
-2. Give background tasks a snapshot without accounts, or one that they share.
-3. Move the encoding of entries and the check for isolated bidders off the path of a report.
+2. Let a new leader lend a campaign when a follower first forwards a request for it.
+3. Answer delegated grants on the socket's thread. `GrantDelegate` reads no ledger.
+4. Adopt a block of campaigns for all waiting leases in one entry, so that a fleet's start does not take leases times campaigns.
