@@ -45,9 +45,13 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
         return new EvenRelease(flight, day, burstMicros, startMillis, Math.max(spentMicros, anchorMicros));
     }
 
+    /** The line covers only the part of the day that is within the flight, so the first and the last day release a whole daily budget. */
     private static SpendLine createDayLine(ScheduleTerms terms, SpendDay spendDay, long startMillis, long startMicros) {
         return SpendLine.createForPeriod(
-                startMillis, startMicros, spendDay.endMillis(), spendDay.baseMicros() + terms.dailyBudgetMicros());
+                startMillis,
+                startMicros,
+                Math.min(spendDay.endMillis(), terms.endMillis()),
+                spendDay.getLimitMicros(terms.dailyBudgetMicros()));
     }
 
     private static long computeBurstMicros(ScheduleTerms terms, SpendLine flight, long dayBurstMicros) {

@@ -46,7 +46,7 @@ public record Schedule(ScheduleTerms terms, int zoneIndex, long boundMicros, Spe
         if (!terms.hasDailyBudget()) {
             return Long.MAX_VALUE;
         }
-        return day.isKnown() && timeMillis >= zoneDay.startMillis() ? day.baseMicros() + terms.dailyBudgetMicros() : 0;
+        return day.isKnown() && timeMillis >= zoneDay.startMillis() ? day.getLimitMicros(terms.dailyBudgetMicros()) : 0;
     }
 
     Schedule withState(SpendDay newDay, EvenRelease newEven) {

@@ -338,7 +338,7 @@ public final class Schedules {
         if (ceilingMicros > schedule.getDailyLimitMicros(zoneDay, timeMillis)) {
             return timeMillis < zoneDay.startMillis()
                     ? zoneDay.startMillis()
-                    : schedule.day().getNextStartMillis(zoneDay);
+                    : schedule.day().estimateNextStartMillis(zoneDay);
         }
         EvenRelease even = schedule.even();
         return ceilingMicros > even.getCapMicros(spentMicros + getInDoubtMicros(campaignIndex))

@@ -1,5 +1,7 @@
 package com.saltmarsh.protocol.ledger;
 
+import com.saltmarsh.protocol.model.DailyRow;
+
 /**
  * The period in which one campaign may spend one daily budget. It is a day of its zone, or longer after a change of zone.
  *
@@ -20,8 +22,19 @@ public record SpendDay(long endMillis, long baseMicros, long carriedMicros, long
         return isKnown() && day.startMillis() >= endMillis;
     }
 
+    /** Returns the most that the campaign may have spent, in total, at the end of this period. */
+    long getLimitMicros(long dailyBudgetMicros) {
+        return SpendLine.addSaturating(baseMicros, dailyBudgetMicros);
+    }
+
+    /** Returns the start of the next period. It assumes 24 hours for each day after {@code day} that a change of zone has put in this one. */
+    long estimateNextStartMillis(ZoneDay day) {
+        long overlapMillis = getNextStartMillis(day) - day.endMillis();
+        return day.endMillis() + Math.ceilDiv(overlapMillis, DailyRow.DAY_MILLIS) * DailyRow.DAY_MILLIS;
+    }
+
     /** Returns the earliest start of the next period. */
-    long getNextStartMillis(ZoneDay day) {
+    private long getNextStartMillis(ZoneDay day) {
         return Math.max(endMillis, day.endMillis());
     }
 

@@ -205,13 +205,25 @@ class DailyBudgetTest {
 
         // Tokyo's next day starts at 15:00 UTC, within the UTC day that is spent.
         fixture.putCampaign(createCampaign(DAILY, "Asia/Tokyo"));
-        for (long hour : List.of(15L, 24L, 38L)) {
+        for (long hour : List.of(14L, 15L, 24L, 38L)) {
             fixture.advanceTo(MIDNIGHT + hour * HOUR);
             assertThat(cell.spendAvailable()).as("hour=%d", hour).isZero();
+            assertThat(fixture.getStatus().nextReleaseMillis()).isEqualTo(MIDNIGHT + 39 * HOUR);
         }
-        assertThat(fixture.getStatus().nextReleaseMillis()).isEqualTo(MIDNIGHT + 39 * HOUR);
         fixture.advanceTo(MIDNIGHT + 39 * HOUR);
         assertThat(cell.spendAvailable()).isEqualTo(DAILY);
+    }
+
+    @Test
+    void dailyBudgetNearTheLargestAmountLimitsNothingOnLaterDays() {
+        setDailyBudget(Long.MAX_VALUE - 1);
+        cell.spendMoney(PRICE);
+        cell.takeSlice(PRICE);
+
+        fixture.advanceTo(MIDNIGHT + DAY);
+
+        assertThat(fixture.getAccounts().getUnreleasedMicros(0)).isZero();
+        assertThat(cell.spendMoney(PRICE)).isEqualTo(PRICE);
     }
 
     @Test

@@ -141,6 +141,18 @@ class EvenPacingTest {
         assertThat(fixture.getStatus().todaySpentMicros()).isCloseTo(7 * HOUR, within(HOUR / 20));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void lastDayReleasesItsWholeDailyBudgetBeforeTheEndTime(long dayCount) {
+        long dailyMicros = 10_000 * PRICE;
+        long endMillis = MIDNIGHT + (dayCount - 1) * DAY + 15 * HOUR;
+        fixture.putCampaign(createCampaign(dayCount * dailyMicros, dailyMicros, endMillis));
+
+        spendUntil(endMillis - 1);
+
+        assertThat(fixture.getSpentMicros()).isEqualTo(dayCount * dailyMicros);
+    }
+
     @Test
     void correctionOfTimeReleasesNothingTwice() {
         fixture.putCampaign(createCampaign(BUDGET, 0, END));
@@ -154,8 +166,9 @@ class EvenPacingTest {
     }
 
     /** Grants that are not committed yet rely on this. */
-    @Test
-    void ceilingFallsOnlyByALeadersDecrease() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ceilingFallsOnlyByALeadersDecrease(boolean hasExtremeAmounts) {
         for (int seed = 0; seed < 300; seed++) {
             var random = new SplittableRandom(seed);
             var subject = new ScheduleFixture(MIDNIGHT + random.nextLong(DAY));
@@ -164,7 +177,7 @@ class EvenPacingTest {
             for (int step = 0; step < 60; step++) {
                 long nowMillis = subject.ledger.getTimeMillis();
                 switch (step == 0 ? 0 : random.nextInt(12)) {
-                    case 0 -> subject.putCampaign(createRandomCampaign(random, nowMillis));
+                    case 0 -> subject.putCampaign(createRandomCampaign(random, nowMillis, hasExtremeAmounts));
                     case 1, 2 -> spender.spendMoney(random.nextLong(1, 1L << random.nextInt(1, 30)));
                     case 3 -> {
                         Cell lostCell = subject.openCell();
@@ -184,15 +197,22 @@ class EvenPacingTest {
                 long ceilingMicros = subject.getAccounts().getCeilingMicros(0);
                 assertThat(ceilingMicros).as("seed=%d step=%d", seed, step).isGreaterThanOrEqualTo(lastCeilingMicros);
                 lastCeilingMicros = ceilingMicros;
+                assertThat(subject.getStatus().expectedSpentMicros().orElse(0)).isNotNegative();
             }
         }
     }
 
-    private static Campaign createRandomCampaign(SplittableRandom random, long nowMillis) {
+    private static long drawAmount(SplittableRandom random, int minExponent, int maxExponent, boolean mayBeExtreme) {
+        return mayBeExtreme && random.nextBoolean()
+                ? Long.MAX_VALUE - random.nextLong(1L << random.nextInt(20))
+                : 1L << random.nextInt(minExponent, maxExponent);
+    }
+
+    private static Campaign createRandomCampaign(SplittableRandom random, long nowMillis, boolean hasExtremeAmounts) {
         return ScheduleFixture.createCampaign(
-                        1L << random.nextInt(20, 40),
+                        drawAmount(random, 20, 40, hasExtremeAmounts),
                         random.nextInt(5) == 0 ? Pacing.Mode.ASAP : Pacing.Mode.EVEN,
-                        random.nextInt(4) == 0 ? 0 : 1L << random.nextInt(9, 36),
+                        random.nextInt(4) == 0 ? 0 : drawAmount(random, 9, 36, hasExtremeAmounts),
                         List.of("UTC", "Asia/Tokyo", "America/Denver").get(random.nextInt(3)))
                 .withFlight(
                         random.nextInt(4) == 0 ? Instant.ofEpochMilli(nowMillis + random.nextLong(2 * DAY)) : null,
