@@ -40,3 +40,11 @@ received 100 ms before its end. Receipts have the gateway's own time, so their c
 
 `PacingVerifierTest` runs an exact pacer, which passes, and nine defects, each of which fails its check: bids past the daily budget, presumed receipts past it, a day that starts
 1 s early or 6 s late, a release 500 ms early, a flight that stalls for 3 s, 1.4% that is never released, a skipped campaign with ample money, and bids 2 s after the flight.
+
+## What they found
+
+- A gateway that joined a healthy cluster skipped campaigns with ample money for up to 25 s: 568 misses of 22,529 impressions, all on that gateway. The wallet probed
+  no new cell until a campaign's timer was due. The same run now has none.
+- A runner-up that had spent its last price in a cell requested no refill, and did not bid again in the run, with 100 to 200 prices released. Exhaustion reported it.
+
+A rule that excused every paced campaign would have passed both.
