@@ -54,3 +54,37 @@ finding the winner took 104 samples with pacing and 114 without.
 paced campaign listed runners-up, and any refusal lengthened all lists to 32. It now holds every small paced slice, and a list ends at its second funded candidate.
 
 The leader's loop took 805 samples against 246. Most of the difference was the sweep, which evaluated the schedule of every unthrottled campaign about ten times. It now skips those that only wait for a grant request.
+
+## Lost wake-ups
+
+A campaign whose cells all have money sleeps until one asks, for up to 30 s. `verify`'s count of misses found three ways in which none did, which my own oracle had not seen because it judged only ample demand:
+
+- A gateway joined, or was silent for 500 ms and lost its queued requests. It is now probed for every throttled campaign.
+- A runner-up spent its cell's last price. Its demand was counted before the debit, so the balance still looked sufficient.
+- The cascade rules dropped the request of a burst's runner-up.
+
+With these fixes, and all cells probed at once for a campaign with known demand, misses fell from 5.8% to 0.46% (32 cells, standalone bidders, `tunneled`, 50,000/s, 20 s).
+
+## What is still missed
+
+In that run, 3 of 804 schedules lagged by more than their tolerance, by up to 1.9 times. All were flights of about 16 s, in the first 4 s after all 40,000 campaigns had started together, when 26,000 timers are due at once.
+11 campaigns missed 1% or more of their impressions, one of them 53%. I did not find its cause.
+
+The phase `midnight` has daily budgets of 0.01 to 20 USD, and is thus a cascade all day. At 250,000/s on 32 cells, 8.6% of its bids were grants and the leader got 9,384 messages/s, as many before midnight as after.
+5,272 campaigns had spent their day's budget, and the last was skipped 1.3 s into the new day.
+
+## Real processes
+
+`experiments/pacing/measure` runs both clusters at once on a 32-vCPU machine, each with one gateway on 6 CPUs, for 15 s after 15 s of warm-up. These are single runs on a contended host, from before the fixes of lost wake-ups.
+
+| Offered | Campaigns | Goodput | p99, ms | Gateway µs a request | Wallet µs a request |
+|---|---|---|---|---|---|
+| 115,000/s | Unpaced | 76,756 | 21.4 | 33.1 | 8.7 |
+| 115,000/s | `paced` | 66,162 (86%) | 17.2 | 31.0 | 12.2 |
+| 60,000/s | Unpaced | 54,927 | 12.4 | 48.1 | 13.6 |
+| 60,000/s | `midnight` | 57,850 | 10.8 | 45.9 | 24.3 |
+
+The paced run passed the delivery check, with lags of up to 82% of the tolerance. It violated P5 (0.12% of impressions, and all of one campaign's) and the exhaustion check, as a lost wake-up would.
+A pair at 150,000/s did not finish within its time limit. After midnight, 1,109 campaigns with ample demand bid within 1.9 s. Good answers were 89.6% in that second and 96 to 99.9% in the next four, against 87.3% and 98 to 100% in the unpaced cluster.
+
+Both paced clusters were much slower in their first 14 s: 10 to 26% good against 41 to 59%, and 35 to 71% against 97 to 100%. All flights start then, and the nodes' warm-up has no paced campaign. I did not separate these causes.
