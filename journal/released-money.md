@@ -70,6 +70,11 @@ With these fixes, and all cells probed at once for a campaign with known demand,
 In that run, 3 of 804 schedules lagged by more than their tolerance, by up to 1.9 times. All were flights of about 16 s, in the first 4 s after all 40,000 campaigns had started together, when 26,000 timers are due at once.
 11 campaigns missed 1% or more of their impressions, one of them 53%. I did not find its cause.
 
+The final code at full size (250,000/s, 32 cells, 400 bidders, 20 s, seed 4201, not used for tuning) **misses its targets narrowly**. The leader got 3,070 messages/s, the start included; an earlier run of 30 s had 2,632.
+13 of 3,552 schedules lagged by more than their tolerance, by up to 4 times; the five that were printed are flights of about 15 s. 0.32% of impressions were missed, and 31 campaigns missed 1% or more, one of them 78%.
+0.96% of bids were grants, 5 of 5,000,000 answers were `budget` no-bids, none was late, and 681 campaigns bid within 1.3 s of their midnight. A run of 64 s, which `verify` needs to judge the ends of flights, did not fit a heap of 6 GB.
+In the run of 30 s, all 87 short flights with ample demand ended within 1% or two prices of their budget, by my own oracle.
+
 The phase `midnight` has daily budgets of 0.01 to 20 USD, and is thus a cascade all day. At 250,000/s on 32 cells, 8.6% of its bids were grants and the leader got 9,384 messages/s, as many before midnight as after.
 5,272 campaigns had spent their day's budget, and the last was skipped 1.3 s into the new day.
 
