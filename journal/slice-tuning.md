@@ -64,8 +64,20 @@ just before its grant arrived. Such a grant counted as timely, so the stated lat
 | Instead, count those grants as late, and shrink the wallet's part five times as fast | 5,501 | 26% |
 
 So the obvious remedy was the worst. It also raised standalone bidders' misses from 270 to 1,571. Asking for a grant before pricing was not built, because a grant names
-an offer, which exists only after pricing. The early batches add 1% to the leader's packets in a cascade on 32 cells. With standalone bidders on `tunneled`, neither change
-gains anything that three seeds show.
+an offer, which exists only after pricing.
+
+**The first version harmed unsteady networks,** which only the reporting seed 7301 showed, so that seed is not untouched for this rule. Both changes now need the mean round trip plus four
+deviations to be under 30% of the deadline. The run above then has 18 misses.
+
+| A cascade with standalone bidders on `tunneled` | Late grants | Campaigns at 1% | Timeouts | Misses, which single stalls decide |
+|---|---|---|---|---|
+| Neither change | 3.0% | 98 | 12,182 | 22,280 |
+| Early batches | 11.6% | 329 | 12,855 | 62,705 |
+| Both | 8.6% | 233 | 18,856 | 38,144 |
+| **Both, only with steady round trips** | 2.7% | 100 | 12,007 | 38,715 |
+
+The manual's rows for `scaling`, for some embedded workloads on 64 cells, for pricers (4,000 or 10,000 campaigns), and for cascades on 1, 8 and 64 cells precede that condition. The pricer's cascade had 2 misses with seed 1, and 1,768 with seed 7301,
+nearly all of one campaign. That is not traced. Standalone bidders on `tunneled` gain nothing: one or two campaigns of most runs still miss 1.2 to 2.4%.
 
 ## Cascades on 32 and 64 cells
 
