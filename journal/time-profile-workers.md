@@ -1,5 +1,7 @@
 # Where the time goes with workers and an embedded bidder
 
+The stages and the cell's thread have since changed: see [request-stages.md](request-stages.md) and [cell-thread.md](cell-thread.md).
+
 This repeats [time-profile.md](time-profile.md) after the change of the data path. The fleet's part is in [embedded-fleet.md](embedded-fleet.md).
 
 ## CPU time

@@ -68,7 +68,8 @@ class BatchScenarioTest {
         List.of("a", "b", "c").forEach(host -> cluster.addNode(Role.BIDDER, host));
         fixture.runForSeconds(2);
         fixture.startTraffic(Duration.ofNanos(100_000));
-        runForMillis(300);
+        // The cell's slice follows the demand, and a burst joins batches only while that slice is large.
+        runForMillis(2500);
         sources.clear();
     }
 
@@ -89,6 +90,21 @@ class BatchScenarioTest {
 
         assertThat(fixture.answers).containsOnly("bid");
         assertThat(sources).containsOnly(FundingSource.CELL);
+    }
+
+    @Test
+    void burstForACampaignWithLittleMoneySpendsTheBiddersSlice() {
+        fixture.stopTraffic();
+        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, 5000 * PRICE, PRICE, PRICE)));
+        runForMillis(300);
+        sources.clear();
+        for (int count = 0; count < 200; count++) {
+            cluster.sendRequest(
+                    gateway, SyntheticMatcher.createRequest(2, 0, 1, 0), new RecordingCaller(new ArrayList<>()));
+            fixture.scheduler.runFor(Duration.ofNanos(100_000));
+        }
+
+        assertThat(sources).contains(FundingSource.BIDDER);
     }
 
     @Test
@@ -132,6 +148,7 @@ class BatchScenarioTest {
             putCampaign(Campaign.Status.ACTIVE);
             runForMillis(200 + delayMillis);
             long activeVersion = reports.getLast().progress().catalogVersion();
+            assertThat(sources.getLast()).isEqualTo(FundingSource.CELL);
             confirmedVersions.clear();
             putCampaign(Campaign.Status.PAUSED);
             runForMillis(150);

@@ -12,6 +12,9 @@ import java.util.List;
 final class CascadeDetector {
     /** This many consecutive offers for one campaign without bidder slices predict its refusal. */
     private static final int BURST_OFFER_COUNT = 5;
+    /** A large gateway spends this many prices within a few reports, which the runners-up need for their refills. */
+    private static final int ENDING_BURST_PRICE_COUNT = 8192;
+
     /** A burst can reach this many runners-up before the next report, so their money stays where it is. */
     private static final int NEAR_RUNNER_UP_COUNT = 6;
     /** Of the others, a cell keeps this times the square of its demand share. A cell within 9% of the mean keeps all. */
@@ -39,6 +42,13 @@ final class CascadeDetector {
             markedCandidateCount = 0;
         }
         offerCount = Math.min(offerCount + 1, BURST_OFFER_COUNT);
+    }
+
+    /** Returns whether the latest offers were a burst for {@code account}, which may soon pass to its runners-up. */
+    boolean isBurstEnding(CellAccount account) {
+        return offerCount == BURST_OFFER_COUNT
+                && campaignIndex == account.campaignIndex
+                && account.heldMicros / ENDING_BURST_PRICE_COUNT < account.maxPriceMicros;
     }
 
     /** Returns whether the offer with {@code candidates} continues a burst. */

@@ -75,7 +75,9 @@ final class OfferFunder {
         if (account == null
                 || account.revision != revision
                 || priceMicros > Math.min(account.maxPriceMicros, account.heldMicros - account.reservedMicros)
-                || account.unusedGrantMicros > 0) {
+                || account.unusedGrantMicros > 0
+                // Only offers that spend the bidder's slice make the workers list the runners-up in time.
+                || cascadeDetector.isBurstEnding(account)) {
             return null;
         }
         cascadeDetector.countOffer(campaignIndex);
