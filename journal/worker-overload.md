@@ -37,3 +37,24 @@ Forwarding did not gain with the bidders on other CPUs either: 1, 31, 54, 72, 58
 ## The admission limit
 
 Least limits of 3.5 and 5 ms instead of 2, and a quarter of the mean wait's weight, were within the noise in seven windows each.
+
+## Result
+
+One run of `measure_targets.py` with all nodes on 8 CPUs of an idle machine, and 4,000 connections in turn. Goodput is in thousands a second, for each window.
+
+| case | goodput | p99, ms | workers; all nodes, µs per answer |
+|---|---|---|---|
+| The best step of the sweep, offered 176,000 | 121; 119; 126 | 13 | 34; 43 |
+| Twice that peak | 80; 98; 77, of a possible 80 (`b` = 16.9 µs) | 19 | 27; 33 |
+| Three times | **3; 2; 2**, of a possible 52 (`b` = 14.6 µs) | **264** | 21; 24 |
+| `h2load`, one body, HTTP/1.1 | 212; 215 | | 22; 29 |
+| HTTP/2, 16 streams on each connection | 243; 272 | | 17; 24 |
+| HTTP/2, one stream | 138; 135 | | 39; 48 |
+| `wrk`, 800 connections | | 12 | 34; 49 |
+| The same with HTTPS | | 16 | 39; 52 |
+
+**Three times the peak still collapses for an open-loop client.** The workers need 7.6 CPUs and have 7, so the client runs out of connections, and every request is late before it is sent. The bids for the newest
+sockets add to that deficit. A closed loop of 4,000 connections kept getting bids, with a p99 of 25 ms.
+
+The sweep understated the peak, probably because the compilers were still busy: later, 130,000 of 133,000 were good, with or without [placement](worker-placement.md).
+`wrk`'s rates are omitted, because they implied more than 8 CPUs. Its threads ran while later ones loaded their requests, before its clock started. `replay.lua` now loads them lazily, but the `wrk` rates above and in older entries are too high.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures a gateway's peak, its overload, HTTPS, HTTP/2 and a whole machine, in under 5 minutes on 32 idle CPUs.
+"""Measures a gateway's peak, its overload, HTTPS, HTTP/2 and a whole machine, in about 5 minutes on 32 idle CPUs.
 
 It needs a built checkout, gcc, wrk and h2load. Goodput is in thousands a second, one figure for each
 window. The other figures are medians. Answers are not verified.
@@ -78,18 +78,18 @@ def warm_up(rate: int, options: argparse.Namespace, manifest: dict) -> None:
 def main() -> None:
     parser = measure.create_parser()
     parser.description = __doc__
-    parser.add_argument("--expected-peak", type=int, default=180_000, help="the middle of the offered rates")
+    parser.add_argument("--expected-peak", type=int, default=150_000, help="the middle of the offered rates")
     parser.add_argument("--machine-cpus", default="0-31")
     parser.add_argument("--machine-rate", type=int, default=250_000)
     parser.set_defaults(client_threads=8, connections=4000)
     options = parser.parse_args()
     # A closed loop is at its peak when the requests in flight take about half of the deadline.
     concurrency = options.expected_peak // 200
-    wrk_steps = [f"wrk -c {concurrency}/2", f"wrk -c {concurrency * 4 // 3}/2"]
+    wrk_steps = [f"wrk -c {concurrency}/2"]
     http2_step = f"h2load -c {concurrency // 16} -m 16"
     with measure.start_cluster(options) as manifest:
         warm_up(options.expected_peak * 2 // 3, options, manifest)
-        peak = report_steps("peak", [f"{options.expected_peak * percent // 100}/1.5" for percent in (80, 95, 110, 125)], options, manifest)
+        peak = report_steps("peak", [f"{options.expected_peak * percent // 100}/1.5" for percent in (85, 100, 115)], options, manifest)
         report_steps("peak", wrk_steps, options, manifest, 2)
         report_overload(peak, options, manifest)
         measure.run_step(http2_step + "/6", options, manifest)

@@ -1,5 +1,5 @@
 -- Makes wrk replay a file of request bodies. Its last line counts bids and no-matches, and gives the latency of all answers.
-local threads, requests, index = {}, {}, 0
+local threads, file = {}, nil
 good_count = 0
 
 function setup(thread)
@@ -7,17 +7,20 @@ function setup(thread)
   thread:set("thread_number", #threads)
 end
 
+-- wrk starts each thread after its init, but its clock after the last one, so a slow init would inflate the rate.
 function init(arguments)
-  local line_number = 0
-  for line in io.lines(arguments[1]) do
-    line_number = line_number + 1
-    if line_number % 8 == thread_number % 8 then requests[#requests + 1] = wrk.format("POST", nil, nil, line) end
-  end
+  file = assert(io.open(arguments[1]))
+  file:seek("set", math.floor(file:seek("end") * (thread_number % 8) / 8))
+  file:read()
 end
 
 function request()
-  index = index % #requests + 1
-  return requests[index]
+  local line = file:read()
+  if not line then
+    file:seek("set")
+    line = file:read()
+  end
+  return wrk.format("POST", nil, nil, line)
 end
 
 function response(status, headers)
