@@ -53,9 +53,9 @@ winner as good. The verifier's are 35.3% with pacing and 3.3% in the cascade, an
   four times, and the relay's once. Each crossing can wait for the host.
 - The timed-out requests were waiting for their worker to write the response (34%), a witness (28%), the sync (21%), an auction (13%) or their own read (4%).
   A sync took 1.2 ms on average. **The largest group was ready to send**, and lacked only a worker on a CPU.
-- **Gateways refused 14% while their CPUs were 37% idle.** Admission sees a wait that keeps recurring, and cannot tell steal time from too much work. Refusing
-  frees almost nothing here, since the tunnel costs the same either way. The quarter fleet refused under 1% before workers had rounds and CPUs of their own
-  ([worker-rounds.md](worker-rounds.md), [worker-placement.md](worker-placement.md)), so those are suspects. Neither was switched off on this fleet.
+- **Gateways refused 14% while their CPUs were 37% idle.** By reading, `WorkerAdmission` lowers its limit to 2 ms once 8% of the admitted requests time out,
+  whatever the cause. Refusing frees almost nothing here, since the tunnel costs the same either way. The quarter fleet refused under 1% before that rule, and before
+  workers had [rounds](worker-rounds.md) and [CPUs of their own](worker-placement.md). None of the three was switched off on this fleet.
 - Under continuous load a gateway's JVM took 0.9 CPU, and the kernel 1.4, much of it for the tunnel. The cell's thread was the JVM's busiest, at about 20% of a CPU.
 - The first 5 s of traffic had 13% good answers and the next 10 s had 20%. The runs that followed differed by as much, so this may be the hosts rather than the compiler.
 - With the pricer, 78% of the timeouts waited for a bidder. Its machines were 37% idle, and spent more time in the kernel (34%) than in user mode (20%), both systems together.
@@ -63,7 +63,7 @@ winner as good. The verifier's are 35.3% with pacing and 3.3% in the cascade, an
 ## Money
 
 - In steady traffic 29 campaigns broke P5. The five worst had 2 to 3.3 USD, and the same campaign was the worst in all three runs of that seed. In the moving crowd,
-  campaigns of 2 to 3 USD last 8 to 13 ms, which is less than this network needs for a recall ([the bounds](../docs/slices.md#bounds)).
+  campaigns of 2 to 3 USD last 8 to 13 ms, which is shorter than these machines' stalls ([the bounds](../docs/slices.md#bounds)).
 - With pacing, no day exceeded its limit (1,412 reached it), no campaign ran ahead, and 491 bid again within 4.3 s of their midnight. But cells were left without refills of
   large campaigns: 90,000 misses a second at first, and 10,000 after 45 s. Schedules lagged by up to 23 times their tolerance. The leader's loop was 76% busy.
 - The leader kept its term until it was killed, 14 minutes later.
