@@ -24,8 +24,15 @@ The figures are ms of CPU time per second, over all replicas, from single window
 | Snapshots and scrubbing run at nice 10, like compression | No CPU time, and no effect was measured |
 
 **Together, 609 became 497 ms/s** in consecutive windows of 30 s at 20,000 requests/s. An idle timer's wake-up cost a quarter more in the second figure's window, so the gain may be larger. The generator
-lagged in both, so they say nothing about goodput. On 8 CPUs of a contended 32-core machine at 110,000 requests/s, one window took **9.1 µs a request against the earlier 10.9**: Raft 2.2, receipts 2.6,
-loops 1.4, and compilers, collectors and others 2.9. Only 66% of its requests were good, and the runs of the old version beside it ended in the script's timeout, so that is no paired comparison.
+lagged in both, so they say nothing about goodput. 
+
+On 8 CPUs of an idle 32-core machine at 110,000 requests/s, one pair of 16 s windows of `experiments/thread-costs/measure.py` gave **12.5 and 8.5 µs a request**.
+The later version also has other changes of the data path, so its goodput of 108,300/s against 104,400 is not due to these alone.
+
+| µs a request | Raft | receipts | loops | compilers | other threads and collectors |
+|---|---|---|---|---|---|
+| a7f628bc | 3.6 | 4.0 | 1.6 | 1.8 | 1.5 |
+| 2aa7ca86 | 2.0 | 2.6 | 1.1 | 1.7 | 1.1 |
 
 `experiments/receipt-sync/LogThroughput.java` isolates the part that grows with the rate: 130,000 bids/s for 28 s, with two backups. Seconds of CPU time, in one profile each:
 

@@ -30,7 +30,7 @@ Parsing and matching have since fallen by a third ([auction-cost.md](auction-cos
    although a sync takes 0.3. The workers' waits, the cell's collection interval and the router's hold add up; which dominates was not measured.
 2. **One cell's thread.** At 4 to 6.5 µs a request it is full at 150,000 to 250,000 requests/s. That fits the 52% on a whole machine, but was not measured there.
 3. **Wake-ups.** The bid server alone, with a constant answer on eight loops, takes 18 to 24 µs against 8 for bare sockets that never sleep.
-4. **The wallet's fixed cost,** about 0.9 CPU for one cell, with some 35 commits a second and the load generator's reads. It has since [fallen by about a fifth](background-cpu.md).
+4. **The wallet's fixed cost,** about 0.9 CPU for one cell, with some 35 commits a second and the load generator's reads. It has since [fallen by about 30%](background-cpu.md).
 
 ## JVM options
 
