@@ -47,6 +47,15 @@ class FenceRuleTest {
     }
 
     @Test
+    void fencesOneOfTwoCellsWithinASecond() {
+        runReporting(2, 3000);
+        assertThat(countOpenLeases()).isEqualTo(2);
+
+        runReporting(1, 1000);
+        assertThat(countOpenLeases()).isOne();
+    }
+
+    @Test
     void waitsForAGatewayToReconnectAfterAnOutageOfTheWallet() {
         runReporting(0, 3000);
         runReporting(2, 1500);

@@ -44,12 +44,12 @@ record Incident(List<Fault> faults, int witnessCount) {
 
     /**
      * Returns P4's limit on refused reports. It is twice {@code oneNodeLimitMicros} for a gateway and a bidder, or a
-     * cut-off and another fault. If half of the gateways are cut off, the wallet fences them later, and possibly
+     * cut-off and another fault. If most gateways are cut off, the wallet fences them later, and possibly
      * only when their leases have expired.
      */
     long computeRefusalLimitMicros(long oneNodeLimitMicros, int gatewayCount, long leaseTtlMicros) {
         boolean hasCutOff = faults.stream().anyMatch(fault -> fault.event().kind() == Kind.CUT_OFF);
-        boolean isFenceDelayed = hasCutOff && 2 * countNodes("gateway") >= gatewayCount;
+        boolean isFenceDelayed = hasCutOff && 2 * countNodes("gateway") > gatewayCount;
         if (isFenceDelayed && (countNodes("gateway") >= gatewayCount || countNodes("bidder") > 0)) {
             return leaseTtlMicros + 2 * oneNodeLimitMicros;
         }

@@ -237,9 +237,12 @@ class VerifierTest {
         "3, gateway-1 wallet-0, 4, true",
         "3, gateway-1 wallet-0, 5, false",
         "3, gateway-1 bidder-0 bidder-1, 11, true",
-        "2, gateway-1, 4, true",
-        "2, gateway-1, 5, false",
-        "2, gateway-1 bidder-0, 6, true",
+        "3, gateway-0 gateway-1, 4, true",
+        "3, gateway-0 gateway-1, 5, false",
+        "2, gateway-1, 2, true",
+        "2, gateway-1, 3, false",
+        "2, gateway-1 bidder-0, 4, true",
+        "2, gateway-1 bidder-0, 5, false",
         "2, gateway-0 gateway-1, 6, true",
         "2, gateway-0 gateway-1, 7, false"
     })
