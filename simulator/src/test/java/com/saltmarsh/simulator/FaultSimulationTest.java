@@ -30,7 +30,11 @@ class FaultSimulationTest {
         assertThat(CellPhase.values()).allMatch(phase -> exercised.contains("cell reports " + phase));
         assertThat(Kind.values()).allMatch(kind -> exercised.contains("recovered receipts " + kind));
         assertThat(exercised)
-                .contains("entries with late receipts", "grants from followers", "bids delivered in batches", "bids that completed a daily budget");
+                .contains(
+                        "entries with late receipts",
+                        "grants from followers",
+                        "bids delivered in batches",
+                        "bids that completed a daily budget");
         assertThat(Durability.values())
                 .allMatch(durability -> exercised.contains("embedded bids with durability " + durability));
     }

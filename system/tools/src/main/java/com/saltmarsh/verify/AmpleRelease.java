@@ -23,12 +23,11 @@ final class AmpleRelease {
         var ampleSeconds = new BitSet();
         for (ReleasePeriod period : periods) {
             long requiredMicros = unseenMicros
-                    + (period.isEven()
-                            ? MIN_PRICE_COUNT * maxPriceMicros + period.computeReleaseMicros(DELAY_MICROS)
-                            : Math.max(MIN_PRICE_COUNT * maxPriceMicros, period.amountMicros() / 20));
+                    + Math.max(MIN_PRICE_COUNT * maxPriceMicros, period.isEven() ? 0 : period.amountMicros() / 20);
             long firstAmpleMicros = period.startMicros() + (period.isDay() ? ReleasePeriod.DAY_START_MICROS : 0);
             // Bids just before midnight may count against both days.
             long earlierMicros = spend.getSpendAt(period.startMicros() - DELAY_MICROS);
+            // The amount that was released DELAY_MICROS before the current second.
             long releasedMicros = period.isEven() ? 0 : period.amountMicros();
             int firstSecond = (int) Math.ceilDiv(period.startMicros(), SECOND_MICROS);
             long endSecond = Math.min(secondCount, period.endMicros() / SECOND_MICROS);
@@ -38,8 +37,9 @@ final class AmpleRelease {
                 if (timeMicros >= firstAmpleMicros && releasedMicros - spentMicros >= requiredMicros) {
                     ampleSeconds.set(second);
                 }
-                if (period.isEven()) {
-                    long limitMicros = spend.getSpendAt(timeMicros) - earlierMicros + period.computeBurstMicros();
+                if (period.isEven() && timeMicros - DELAY_MICROS >= period.startMicros()) {
+                    long limitMicros =
+                            spend.getSpendAt(timeMicros - DELAY_MICROS) - earlierMicros + period.computeBurstMicros();
                     releasedMicros = Math.min(
                             period.amountMicros(),
                             Math.min(limitMicros, releasedMicros + period.computeReleaseMicros(SECOND_MICROS)));

@@ -11,7 +11,9 @@ import com.saltmarsh.verify.Check.Name;
 import com.saltmarsh.verify.Check.Verdict;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -118,6 +120,19 @@ class PacingVerifierTest {
                 (second, campaign) -> second == 40 && campaign.advertiserId().equals("house") ? ALL_MICROS : 0;
 
         assertViolated(run, Name.P5, "w-c0 with budgetMicros");
+    }
+
+    @Test
+    void judgesShortFlightWhoseBurstHasAmpleMoney() {
+        // 2% of a flight of 50 s is 1 s of its rate, and 1,000 prices of 2,000 micros.
+        var flight = new ReleasePeriod(0, 50 * ReleasePeriod.SECOND_MICROS, 98_000_000, false, true, false);
+        var spend = new SpendSeries();
+        spend.accumulateBids();
+
+        BitSet ampleSeconds = AmpleRelease.findAmpleSeconds(List.of(flight), spend, 0, 2_000, 60);
+
+        assertThat(ampleSeconds.stream())
+                .containsExactlyElementsOf(IntStream.range(3, 50).boxed().toList());
     }
 
     @Test
