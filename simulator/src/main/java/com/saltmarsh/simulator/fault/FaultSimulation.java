@@ -99,8 +99,8 @@ public final class FaultSimulation {
                 scheduler.pickElement(WITNESS_POLICIES),
                 /* embedsBidder= */ Math.floorMod(seed, 3) != 0);
         cluster = new SimulatedCluster(scheduler, config, List.of(formatZone(0), formatZone(1), formatZone(2)));
-        // The moduli of the zones, the pricer, the embedded bidder, pacing and this are coprime, so every combination
-        // occurs.
+        // The moduli of the zones, the pricer, the embedded bidder, pacing, bursts and this are coprime, so every
+        // combination occurs.
         if (Math.floorMod(seed, 7) > 1) {
             cluster.enableDelegation(/* minCellCount= */ 1);
         }
@@ -132,7 +132,7 @@ public final class FaultSimulation {
         if (pacing != null) {
             cluster.addObserver(scheduleChecker);
         }
-        workload = new RandomWorkload(cluster, pacing);
+        workload = new RandomWorkload(cluster, pacing, /* isBursty= */ Math.floorMod(seed, 17) < 2);
         injector = new FaultScheduler(cluster, timeChecker, trace);
         lateReceipts = new LateReceiptReader(cluster, workload.getAdminCaller());
     }
@@ -158,6 +158,9 @@ public final class FaultSimulation {
             @Override
             public void onBatchDelivery(int bidCount) {
                 counts.merge("bids delivered in batches", (long) bidCount, Long::sum);
+                if (bidCount > 1) {
+                    counts.merge("batches with several bids", 1L, Long::sum);
+                }
             }
 
             @Override

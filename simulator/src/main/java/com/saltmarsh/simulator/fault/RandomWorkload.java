@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class RandomWorkload {
     private static final int MAX_CAMPAIGN_COUNT = 6;
     private static final List<Integer> BUDGETS_IN_PRICES = List.of(8, 38, 38, 100, 300, 1000, 5000, 1_000_000);
+    private static final int MEAN_BURST_SIZE = 12;
+    private static final long MAX_INTERVAL_IN_BURST_NANOS = 200_000;
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -29,10 +31,14 @@ final class RandomWorkload {
     private final CampaignTable campaigns;
     private final AdminCaller adminCaller;
     private final @Nullable RandomPacing pacing;
-    private long meanIntervalNanos = 25_000_000;
+    private final boolean isBursty;
+    private long meanIntervalNanos;
     private boolean stopped;
 
-    RandomWorkload(SimulatedCluster cluster, @Nullable RandomPacing pacing) {
+    /** With {@code isBursty}, the traffic is about six times as fast, and arrives in bursts that fill the workers' batches. */
+    RandomWorkload(SimulatedCluster cluster, @Nullable RandomPacing pacing, boolean isBursty) {
+        this.isBursty = isBursty;
+        this.meanIntervalNanos = isBursty ? 4_000_000 : 25_000_000;
         this.pacing = pacing;
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
@@ -54,8 +60,21 @@ final class RandomWorkload {
 
     void startTraffic() {
         if (!stopped) {
-            sendRequest(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
-            scheduler.scheduleAfter(random.nextLong(2 * meanIntervalNanos), this::startTraffic);
+            continueTraffic(scheduler.pickElement(cluster.listNodes(Role.GATEWAY)));
+        }
+    }
+
+    /** A burst stays on one gateway. The interval after it keeps the mean close to {@link #meanIntervalNanos}. */
+    private void continueTraffic(SimulatedNode gateway) {
+        if (stopped) {
+            return;
+        }
+        sendRequest(gateway);
+        if (isBursty && random.nextInt(MEAN_BURST_SIZE) > 0) {
+            scheduler.scheduleAfter(random.nextLong(MAX_INTERVAL_IN_BURST_NANOS), () -> continueTraffic(gateway));
+        } else {
+            long maxDelayNanos = 2 * meanIntervalNanos * (isBursty ? MEAN_BURST_SIZE : 1);
+            scheduler.scheduleAfter(random.nextLong(maxDelayNanos), this::startTraffic);
         }
     }
 
@@ -132,7 +151,10 @@ final class RandomWorkload {
         adminCaller.putCampaign(activateUntil(campaigns.getCampaign(random.nextInt(campaigns.size())), endTime));
     }
 
-    /** Resumes every campaign without a schedule, and lowers each budget that would take long to spend. */
+    /**
+     * Resumes every campaign without a schedule, and lowers each budget that would take long to spend. The wallet refuses a
+     * decrease that spend passes during the recall, so 60 prices must usually last for 200 ms. See journal/bursty-seeds.md.
+     */
     void limitBudgets() {
         for (int index = 0; index < campaigns.size(); index++) {
             Campaign campaign =
