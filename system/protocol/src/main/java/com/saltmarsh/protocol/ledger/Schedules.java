@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntConsumer;
+import java.util.function.ToLongBiFunction;
 
 /**
  * The campaigns' schedules, and the days of their zones. A schedule gives a campaign a <em>ceiling</em> on the sum of its spent,
@@ -324,8 +325,12 @@ public final class Schedules {
         return even.isNone() ? 0 : even.getLineMicros(timeMillis + durationMillis) - even.getLineMicros(timeMillis);
     }
 
-    /** Returns when the ceiling reaches {@code ceilingMicros}, unless money is used first; {@link Long#MAX_VALUE} if it does not. */
-    long findCeilingMillis(int campaignIndex, long ceilingMicros) {
+    /**
+     * Returns when the ceiling reaches {@code ceilingMicros}, unless money is used first; {@link Long#MAX_VALUE} if it does not.
+     *
+     * @param nextStartFunction returns the start of the next period of the daily budget
+     */
+    long findCeilingMillis(int campaignIndex, long ceilingMicros, ToLongBiFunction<SpendDay, ZoneDay> nextStartFunction) {
         if (ceilingMicros <= getLimitMicros(campaignIndex)) {
             return timeMillis;
         }
@@ -338,7 +343,7 @@ public final class Schedules {
         if (ceilingMicros > schedule.getDailyLimitMicros(zoneDay, timeMillis)) {
             return timeMillis < zoneDay.startMillis()
                     ? zoneDay.startMillis()
-                    : schedule.day().estimateNextStartMillis(zoneDay);
+                    : nextStartFunction.applyAsLong(schedule.day(), zoneDay);
         }
         EvenRelease even = schedule.even();
         return ceilingMicros > even.getCapMicros(spentMicros + getInDoubtMicros(campaignIndex))
@@ -370,6 +375,6 @@ public final class Schedules {
                 requiredMicros > schedule.getDailyLimitMicros(getZoneDay(schedule), timeMillis)
                         ? PacingStatus.Limit.DAILY_BUDGET_REACHED
                         : PacingStatus.Limit.PACED,
-                findCeilingMillis(campaignIndex, requiredMicros));
+                findCeilingMillis(campaignIndex, requiredMicros, SpendDay::estimateNextStartMillis));
     }
 }

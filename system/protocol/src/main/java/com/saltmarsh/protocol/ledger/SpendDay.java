@@ -34,7 +34,7 @@ public record SpendDay(long endMillis, long baseMicros, long carriedMicros, long
     }
 
     /** Returns the earliest start of the next period. */
-    private long getNextStartMillis(ZoneDay day) {
+    long getNextStartMillis(ZoneDay day) {
         return Math.max(endMillis, day.endMillis());
     }
 
