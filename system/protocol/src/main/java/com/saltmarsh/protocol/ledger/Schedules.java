@@ -330,7 +330,8 @@ public final class Schedules {
      *
      * @param nextStartFunction returns the start of the next period of the daily budget
      */
-    long findCeilingMillis(int campaignIndex, long ceilingMicros, ToLongBiFunction<SpendDay, ZoneDay> nextStartFunction) {
+    long findCeilingMillis(
+            int campaignIndex, long ceilingMicros, ToLongBiFunction<SpendDay, ZoneDay> nextStartFunction) {
         if (ceilingMicros <= getLimitMicros(campaignIndex)) {
             return timeMillis;
         }
