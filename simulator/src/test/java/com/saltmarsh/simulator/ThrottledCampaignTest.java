@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One even campaign with a flight of 50 s, whose burst is thus 2% of its budget. No other campaign matches its requests. */
+/** One paced campaign, by default even with a flight of 50 s and thus a burst of 2%. No other campaign matches its requests. */
 class ThrottledCampaignTest {
     private static final int CELL_COUNT = 6;
     private static final int FLIGHT_SECONDS = 50;
@@ -95,6 +95,37 @@ class ThrottledCampaignTest {
         assertThat(fixture.answers).contains("bid").doesNotContain("no-match");
     }
 
+    /** It releases 280 prices a second, and its burst holds 60 s of that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void isNeverSkippedWithAmpleReleasedMoney(boolean embedsBidder) {
+        startFlight(1_000_000, embedsBidder, Duration.ofHours(1));
+        fixture.runForSeconds(5);
+        byte[] body = SyntheticMatcher.createRequest(1 << CAMPAIGN_INDEX, 0, 1, 0);
+
+        for (int index = 0; index < 300; index++) {
+            fixture.cluster.sendRequest(gateways.getLast(), body, new RecordingCaller(fixture.answers));
+            scheduler.runFor(Duration.ofNanos(500_000));
+        }
+        fixture.runForSeconds(1);
+
+        assertThat(fixture.answers).hasSize(300).containsOnly("bid");
+    }
+
+    @Test
+    void fundsEveryCellWithoutGrantsOnceItsReleasedMoneyIsAmple() {
+        startFlight(1_000_000, true, Duration.ofHours(1), new Pacing(Pacing.Mode.ASAP, 1000 * PRICE, "UTC"));
+        fixture.runForSeconds(3);
+        SimulatedNode leader = fixture.cluster.getConsensus().getLeaderNode();
+        byte[] body = SyntheticMatcher.createRequest(1 << CAMPAIGN_INDEX, 0, 1, 0);
+
+        leader.getProcess().pauseFor(Duration.ofMillis(50));
+        gateways.forEach(gateway -> fixture.cluster.sendRequest(gateway, body, new RecordingCaller(fixture.answers)));
+        fixture.runForSeconds(1);
+
+        assertThat(fixture.answers).hasSize(CELL_COUNT).containsOnly("bid");
+    }
+
     @Test
     void returnsItsMoneyAtAPause() {
         startFlight(100_000, true);
@@ -113,6 +144,10 @@ class ThrottledCampaignTest {
     }
 
     private void startFlight(int priceCount, boolean embedsBidder, Duration duration) {
+        startFlight(priceCount, embedsBidder, duration, new Pacing(Pacing.Mode.EVEN, Pacing.NO_DAILY_BUDGET, "UTC"));
+    }
+
+    private void startFlight(int priceCount, boolean embedsBidder, Duration duration, Pacing pacing) {
         fixture = new ScenarioFixture(
                 Durability.LOCAL, WitnessPolicy.DEFAULT, Duration.ofMillis(10), List.of(""), embedsBidder);
         scheduler = fixture.scheduler;
@@ -124,7 +159,7 @@ class ThrottledCampaignTest {
         Instant startTime = Instant.ofEpochMilli(scheduler.getEpochMillis() + 1000);
         campaign = SyntheticMatcher.createCampaign(CAMPAIGN_INDEX, priceCount * PRICE, PRICE, PRICE)
                 .withFlight(startTime, startTime.plus(duration))
-                .withPacing(new Pacing(Pacing.Mode.EVEN, Pacing.NO_DAILY_BUDGET, "UTC"));
+                .withPacing(pacing);
         fixture.cluster.putCampaigns(List.of(campaign));
         fixture.runForSeconds(1);
         fixture.cluster.addObserver(walletMessages);

@@ -4,7 +4,8 @@ import com.saltmarsh.protocol.model.Pricing;
 
 /**
  * The thresholds and refill sizes of throttled campaigns, in micros. A campaign's {@code burst} is the most released money
- * that can be unspent, or 0 if it has only a daily budget. See docs/slices.md.
+ * that can be unspent, or 0 if it has only a daily budget. Its {@code window} is the part of the burst that throttling
+ * distributes. See docs/slices.md.
  */
 public final class PacingPolicy {
     /** Each refill can change the index of the cell's bidders, and requests wait meanwhile. */
@@ -14,39 +15,57 @@ public final class PacingPolicy {
     /** A campaign gets grants only while they and its refill requests are further apart than this. */
     public static final long IDLE_TIMEOUT_MILLIS = 1000;
 
-    /** With a burst of 60 s, a campaign whose demand is far above its rate costs about one refill a second. */
+    /** With {@link #AMPLE_PRICE_COUNT}, this is below the 2 s and 100 prices from which P5 covers a paced campaign. */
+    public static final long AMPLE_RELEASE_MILLIS = 1500;
+
+    /** A burst that holds less than this time of its release is refilled before any probe of another campaign. */
+    public static final long SHORT_BURST_MILLIS = 5000;
+
+    private static final int AMPLE_PRICE_COUNT = 80;
+
     private static final int BATCHES_PER_BURST = 64;
+    /** A campaign with a long burst, whose demand is far above its rate, costs at most four refills a second. */
+    private static final int BATCHES_PER_WINDOW = 8;
 
     private PacingPolicy() {}
 
+    /**
+     * Returns the released and unspent money from which a campaign is never throttled.
+     *
+     * @param release what the schedule releases in {@link #AMPLE_RELEASE_MILLIS}
+     */
+    public static long computeAmpleThreshold(long release, Pricing pricing) {
+        return AMPLE_PRICE_COUNT * pricing.maxPriceMicros() + release;
+    }
+
+    /** Returns the part of {@code burst} whose surplus threshold is at most about {@code ampleThreshold}. */
+    public static long computeWindow(long burst, long ampleThreshold) {
+        return Math.min(burst, ampleThreshold + ampleThreshold / 3);
+    }
+
     /** Returns whether a campaign with {@code unspent} released money starts to be throttled. */
-    public static boolean isScarce(long unspent, long burst, Pricing pricing) {
-        return unspent < Math.max(pricing.bidPriceMicros(), burst / 4);
+    public static boolean isScarce(long unspent, long window, Pricing pricing) {
+        return unspent < Math.max(pricing.bidPriceMicros(), window / 4);
     }
 
     /** Returns the released and unspent money at which throttling ends, if it lasts for the idle timeout. */
-    public static long computeSurplusThreshold(long burst) {
-        return burst - burst / 4;
+    public static long computeSurplusThreshold(long window) {
+        return window - window / 4;
     }
 
-    /** Returns whether the ordinary rules would give some cells less than a full slice, and so need grants. */
-    public static boolean isBurstSmall(long burst, int cellCount, Pricing pricing) {
-        return burst / 2 / Math.max(1, cellCount) < SlicePolicy.computeFullSlice(pricing.maxPriceMicros());
-    }
-
-    /** Returns the part of {@code request}, which is about 10 s of a cell's spend, that it spends while half a burst is released. */
-    public static long scaleRequest(long request, long burst, long microsPerSecond) {
-        return microsPerSecond == 0 ? 0 : (long) (request * Math.min(1, burst / 20.0 / microsPerSecond));
+    /** Returns the part of {@code request}, which is about 10 s of a cell's spend, that it spends while half a window is released. */
+    public static long scaleRequest(long request, long window, long microsPerSecond) {
+        return microsPerSecond == 0 ? 0 : (long) (request * Math.min(1, window / 20.0 / microsPerSecond));
     }
 
     /** Returns the money that the wallet collects before it sends a refill that is smaller than its request. */
-    public static long computeBatchSize(long burst, Pricing pricing) {
-        return roundRefill(burst / BATCHES_PER_BURST, pricing);
+    public static long computeBatchSize(long burst, long window, Pricing pricing) {
+        return roundRefill(Math.min(burst / BATCHES_PER_BURST, window / BATCHES_PER_WINDOW), pricing);
     }
 
     /** Returns what any cell may hold. All cells together then stay below the surplus threshold. */
-    public static long computeCellShare(long burst, int cellCount, Pricing pricing) {
-        return roundRefill(burst / 2 / Math.max(1, cellCount), pricing);
+    public static long computeCellShare(long window, int cellCount, Pricing pricing) {
+        return roundRefill(window / 2 / Math.max(1, cellCount), pricing);
     }
 
     /** Returns the refill of a cell that has requested none. */

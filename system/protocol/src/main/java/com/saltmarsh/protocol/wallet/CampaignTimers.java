@@ -26,9 +26,10 @@ final class CampaignTimers {
         }
     }
 
-    /** The campaign must have had a timer. */
     void cancelTimer(int campaignIndex) {
-        queue.remove(campaignIndex);
+        if (campaignIndex < dueMillis.length) {
+            queue.remove(campaignIndex);
+        }
     }
 
     boolean hasDueTimer(long epochMillis) {

@@ -22,6 +22,9 @@ import java.util.function.IntToLongFunction;
  * its schedule releases. The wallet then announces that it grants nothing, so the campaign is eligible only in the cells that
  * hold its money. If released money accumulates, the ordinary rules for slices and grants apply again. See docs/slices.md.
  *
+ * <p>A campaign with {@linkplain #hasAmpleRelease ample released money} is never throttled. The reviewer's sweep checks that, so
+ * it depends on no timer, request or probe.
+ *
  * <p>This is policy only: each refill is reserved from the {@link Allocator} when its report is appended.
  */
 final class ReleaseDistributor {
@@ -55,6 +58,13 @@ final class ReleaseDistributor {
         long activeMillis;
         /** A cell has requested a refill, so the others probably have demand too. */
         boolean hasDemand;
+        /** Its burst holds so little of its release that a delayed refill loses some. */
+        boolean hasShortBurst;
+
+        /** The timers and refills of other campaigns only probe for demand, so they wait. */
+        boolean isUrgent() {
+            return hasDemand || hasShortBurst;
+        }
     }
 
     private final CampaignTable campaigns;
@@ -64,7 +74,8 @@ final class ReleaseDistributor {
     private final IntToLongFunction unspentFunction;
     private final IntConsumer stateListener;
     private final Int2ObjectOpenHashMap<Throttle> throttles = new Int2ObjectOpenHashMap<>();
-    private final CampaignTimers timers = new CampaignTimers();
+    private final CampaignTimers urgentTimers = new CampaignTimers();
+    private final CampaignTimers probeTimers = new CampaignTimers();
     /** The campaigns that have money for more probes. */
     private final IntLinkedOpenHashSet probeBacklog = new IntLinkedOpenHashSet();
 
@@ -97,10 +108,22 @@ final class ReleaseDistributor {
         return throttles.containsKey(campaignIndex);
     }
 
-    /** Returns false for a campaign that has a timer, and for an even one whose money waits in the wallet for a grant request. */
+    /** Returns whether the campaign is paced, and has so much released and unspent money that no cell may skip it. */
+    boolean hasAmpleRelease(int campaignIndex) {
+        return accounts.isPaced(campaignIndex)
+                && unspentFunction.applyAsLong(campaignIndex) >= getAmpleMicros(campaignIndex);
+    }
+
+    private long getAmpleMicros(int campaignIndex) {
+        return PacingPolicy.computeAmpleThreshold(
+                accounts.getReleaseMicros(campaignIndex, PacingPolicy.AMPLE_RELEASE_MILLIS),
+                campaigns.getPricing(campaignIndex));
+    }
+
+    /** Returns false for a campaign without ample money that has a timer, or is even and only waits for a grant request. */
     boolean needsSweep(int campaignIndex, long refusedPriceMicros) {
         if (isThrottled(campaignIndex)) {
-            return false;
+            return hasAmpleRelease(campaignIndex);
         }
         boolean isIdle = refusedPriceMicros == RefusedPrice.NONE
                 && accounts.isEven(campaignIndex)
@@ -108,7 +131,7 @@ final class ReleaseDistributor {
                 && accounts.getStandingSlices().getPoolMicros(campaignIndex) == 0
                 && allocator.allowances.getLimitMicros(campaignIndex) > 0
                 && canThrottle(campaignIndex);
-        return !isIdle;
+        return !isIdle || hasAmpleRelease(campaignIndex);
     }
 
     /**
@@ -135,12 +158,18 @@ final class ReleaseDistributor {
                 return false;
             }
             startThrottling(campaignIndex);
-        } else if (!canThrottle(campaignIndex)) {
+        } else if (!canThrottle(campaignIndex) || hasAmpleRelease(campaignIndex)) {
             endThrottling(campaignIndex);
             return false;
         }
-        timers.setTimer(campaignIndex, allocator.getEpochMillis());
+        setTimer(campaignIndex, allocator.getEpochMillis());
         return true;
+    }
+
+    private void setTimer(int campaignIndex, long epochMillis) {
+        boolean isUrgent = throttles.get(campaignIndex).isUrgent();
+        (isUrgent ? probeTimers : urgentTimers).cancelTimer(campaignIndex);
+        (isUrgent ? urgentTimers : probeTimers).setTimer(campaignIndex, epochMillis);
     }
 
     /** A pause, an end and a decrease need the recalls of the ordinary rules. */
@@ -152,14 +181,14 @@ final class ReleaseDistributor {
 
     private boolean isScarce(int campaignIndex) {
         long unspentMicros = unspentFunction.applyAsLong(campaignIndex);
-        return PacingPolicy.isScarce(unspentMicros, getBurstMicros(campaignIndex), campaigns.getPricing(campaignIndex))
+        return PacingPolicy.isScarce(unspentMicros, getWindowMicros(campaignIndex), campaigns.getPricing(campaignIndex))
                 && !hasSurplus(campaignIndex, unspentMicros);
     }
 
     /** Returns whether the campaign can bid, and its unspent money stops further releases or is the last for some time. */
     private boolean hasSurplus(int campaignIndex, long unspentMicros) {
         return unspentMicros >= campaigns.getPricing(campaignIndex).bidPriceMicros()
-                && (unspentMicros >= PacingPolicy.computeSurplusThreshold(getBurstMicros(campaignIndex))
+                && (unspentMicros >= PacingPolicy.computeSurplusThreshold(getWindowMicros(campaignIndex))
                         || !isReleasing(campaignIndex));
     }
 
@@ -179,6 +208,10 @@ final class ReleaseDistributor {
         return accounts.isEven(campaignIndex) ? accounts.getBurstMicros(campaignIndex) : 0;
     }
 
+    private long getWindowMicros(int campaignIndex) {
+        return PacingPolicy.computeWindow(getBurstMicros(campaignIndex), getAmpleMicros(campaignIndex));
+    }
+
     /** Throttles a campaign whose grant requests are not rare, unless its slices can replace them. */
     void recordGrantDemand(int campaignIndex) {
         if (isThrottled(campaignIndex) || !hasSmallBurst(campaignIndex)) {
@@ -187,7 +220,8 @@ final class ReleaseDistributor {
         long nowMillis = allocator.getEpochMillis();
         if (nowMillis - grantMillis.get(campaignIndex) < PacingPolicy.IDLE_TIMEOUT_MILLIS
                 && hasUnreleasedMoney(campaignIndex)
-                && canThrottle(campaignIndex)) {
+                && canThrottle(campaignIndex)
+                && !hasAmpleRelease(campaignIndex)) {
             startThrottling(campaignIndex);
             stateListener.accept(campaignIndex);
         }
@@ -195,14 +229,14 @@ final class ReleaseDistributor {
     }
 
     private boolean hasSmallBurst(int campaignIndex) {
-        return accounts.isEven(campaignIndex)
-                && PacingPolicy.isBurstSmall(
-                        getBurstMicros(campaignIndex), recipients.size(), campaigns.getPricing(campaignIndex));
+        return accounts.isEven(campaignIndex) && getBurstMicros(campaignIndex) < getAmpleMicros(campaignIndex);
     }
 
     private void startThrottling(int campaignIndex) {
         var throttle = new Throttle();
         throttle.activeMillis = allocator.getEpochMillis();
+        throttle.hasShortBurst = getBurstMicros(campaignIndex)
+                < accounts.getReleaseMicros(campaignIndex, PacingPolicy.SHORT_BURST_MILLIS);
         throttles.put(campaignIndex, throttle);
     }
 
@@ -212,7 +246,8 @@ final class ReleaseDistributor {
                     .getCells()
                     .forEach(cell -> queuedRefillCount -= cell.queuedRefills.remove(campaignIndex) > 0 ? 1 : 0);
         }
-        timers.cancelTimer(campaignIndex);
+        urgentTimers.cancelTimer(campaignIndex);
+        probeTimers.cancelTimer(campaignIndex);
     }
 
     /** Queues a cell's refill request, and returns false if the campaign is not throttled. */
@@ -267,7 +302,7 @@ final class ReleaseDistributor {
         long nowMillis = allocator.getEpochMillis();
         for (Recipient removed : recipients.updateCells()) {
             while (!removed.queuedRefills.isEmpty()) {
-                timers.setTimer(removed.queuedRefills.firstIntKey(), nowMillis);
+                setTimer(removed.queuedRefills.firstIntKey(), nowMillis);
                 dequeueRefill(removed);
             }
         }
@@ -282,12 +317,9 @@ final class ReleaseDistributor {
         }
         // Money that is assigned long before its delivery may miss the cells that have requested it meanwhile.
         int maxQueuedCount = Math.max(1, recipients.size()) * PacingPolicy.MAX_THROTTLED_REFILLS_PER_REPORT;
-        for (stepCount = 0;
-                stepCount < MAX_STEPS_PER_TICK && queuedRefillCount < maxQueuedCount && timers.hasDueTimer(nowMillis);
-                stepCount++) {
-            int campaignIndex = timers.removeFirstTimer();
-            distributeMoney(campaignIndex, throttles.get(campaignIndex), /* canEnd= */ true);
-        }
+        stepCount = 0;
+        runDueTimers(urgentTimers, 2 * maxQueuedCount);
+        runDueTimers(probeTimers, maxQueuedCount);
         for (;
                 stepCount < MAX_STEPS_PER_TICK && queuedRefillCount < maxQueuedCount / 2 && !probeBacklog.isEmpty();
                 stepCount++) {
@@ -300,14 +332,25 @@ final class ReleaseDistributor {
         }
     }
 
+    private void runDueTimers(CampaignTimers timers, int maxQueuedCount) {
+        long nowMillis = allocator.getEpochMillis();
+        for (;
+                stepCount < MAX_STEPS_PER_TICK && queuedRefillCount < maxQueuedCount && timers.hasDueTimer(nowMillis);
+                stepCount++) {
+            int campaignIndex = timers.removeFirstTimer();
+            distributeMoney(campaignIndex, throttles.get(campaignIndex), /* canEnd= */ true);
+        }
+    }
+
     /** Queues the refills that the released money pays for, and sets the campaign's timer or ends its throttling. */
     private void distributeMoney(int campaignIndex, Throttle throttle, boolean canEnd) {
         long nowMillis = allocator.getEpochMillis();
         long unspentMicros = unspentFunction.applyAsLong(campaignIndex);
         Pricing pricing = campaigns.getPricing(campaignIndex);
-        long burstMicros = getBurstMicros(campaignIndex);
+        long windowMicros = getWindowMicros(campaignIndex);
         long dueMillis;
         boolean isFinished = !canThrottle(campaignIndex)
+                || unspentMicros >= getAmpleMicros(campaignIndex)
                 || (unspentMicros < pricing.bidPriceMicros() && !hasUnreleasedMoney(campaignIndex));
         if (hasSurplus(campaignIndex, unspentMicros)) {
             throttle.surplusSinceMillis = Math.min(throttle.surplusSinceMillis, nowMillis);
@@ -317,7 +360,7 @@ final class ReleaseDistributor {
         } else {
             throttle.surplusSinceMillis = NEVER;
             long thresholdMicros =
-                    Math.max(PacingPolicy.computeSurplusThreshold(burstMicros), pricing.bidPriceMicros());
+                    Math.max(PacingPolicy.computeSurplusThreshold(windowMicros), pricing.bidPriceMicros());
             dueMillis = findReleaseMillis(campaignIndex, thresholdMicros - unspentMicros);
             dueMillis = dueMillis == NEVER ? nowMillis + PacingPolicy.IDLE_TIMEOUT_MILLIS : dueMillis;
         }
@@ -327,33 +370,33 @@ final class ReleaseDistributor {
             return;
         }
         dueMillis = Math.min(
-                dueMillis, isFinished ? nowMillis : queueRefills(campaignIndex, throttle, unspentMicros, burstMicros));
+                dueMillis, isFinished ? nowMillis : queueRefills(campaignIndex, throttle, unspentMicros, windowMicros));
         dueMillis = Math.min(dueMillis, pricing.activeUntilMillis());
-        timers.setTimer(campaignIndex, Math.clamp(dueMillis, nowMillis + 1, nowMillis + MAX_TIMER_MILLIS));
+        setTimer(campaignIndex, Math.clamp(dueMillis, nowMillis + 1, nowMillis + MAX_TIMER_MILLIS));
     }
 
     /** Serves the requests, and then the cells without money. Returns when it can serve another. */
-    private long queueRefills(int campaignIndex, Throttle throttle, long unspentMicros, long burstMicros) {
+    private long queueRefills(int campaignIndex, Throttle throttle, long unspentMicros, long windowMicros) {
         Pricing pricing = campaigns.getPricing(campaignIndex);
         long freeMicros = allocator.getGrantableMicros(campaignIndex) - throttle.queuedMicros;
-        long batchMicros = PacingPolicy.computeBatchSize(burstMicros, pricing);
+        long batchMicros = PacingPolicy.computeBatchSize(getBurstMicros(campaignIndex), windowMicros, pricing);
         if (freeMicros < batchMicros && freeMicros >= pricing.bidPriceMicros() && !hasUnreleasedMoney(campaignIndex)) {
             batchMicros = freeMicros;
         }
         long shareMicros =
-                PacingPolicy.computeCellShare(Math.max(burstMicros, unspentMicros), recipients.size(), pricing);
+                PacingPolicy.computeCellShare(Math.max(windowMicros, unspentMicros), recipients.size(), pricing);
         for (int count = 0; !throttle.requests.isEmpty(); count++) {
             if (count == MAX_REFILLS_PER_REVIEW) {
                 return allocator.getEpochMillis();
             }
             // A campaign that falls behind needs the cells that spend soonest.
-            RefillRequest request = unspentMicros < burstMicros / 2
+            RefillRequest request = unspentMicros < windowMicros / 2
                     ? throttle.requests.element()
                     : Collections.max(throttle.requests, Comparator.comparingLong(RefillRequest::micros));
             long limitMicros = Math.max(
                     shareMicros,
                     PacingPolicy.scaleRequest(
-                            request.micros(), burstMicros, accounts.getReleaseMicros(campaignIndex, 1000)));
+                            request.micros(), windowMicros, accounts.getReleaseMicros(campaignIndex, 1000)));
             long neededMicros = request.cell().isRemoved
                     ? 0
                     : Math.min(request.micros(), limitMicros - request.cell().getExpectedMicros(campaignIndex));
@@ -414,6 +457,9 @@ final class ReleaseDistributor {
 
     private long queueRefill(Recipient cell, int campaignIndex, Throttle throttle, long micros) {
         queuedRefillCount += cell.queuedRefills.addTo(campaignIndex, micros) == 0 ? 1 : 0;
+        if (throttle.isUrgent()) {
+            cell.queuedRefills.getAndMoveToFirst(campaignIndex);
+        }
         throttle.queuedMicros += micros;
         stepCount++;
         return micros;
