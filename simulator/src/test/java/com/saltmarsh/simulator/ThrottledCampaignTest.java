@@ -27,6 +27,7 @@ class ThrottledCampaignTest {
     private static final int CELL_COUNT = 6;
     private static final int FLIGHT_SECONDS = 50;
     private static final int CAMPAIGN_INDEX = 1;
+    private static final Pacing EVEN_PACING = new Pacing(Pacing.Mode.EVEN, Pacing.NO_DAILY_BUDGET, "UTC");
 
     private final MessageCounter walletMessages = new MessageCounter(Role.WALLET);
     private ScenarioFixture fixture;
@@ -114,7 +115,8 @@ class ThrottledCampaignTest {
 
     @Test
     void fundsEveryCellWithoutGrantsOnceItsReleasedMoneyIsAmple() {
-        startFlight(1_000_000, true, Duration.ofHours(1), new Pacing(Pacing.Mode.ASAP, 1000 * PRICE, "UTC"));
+        startCluster(true);
+        createCampaign(1_000_000, Duration.ofHours(1), new Pacing(Pacing.Mode.ASAP, 1000 * PRICE, "UTC"));
         fixture.runForSeconds(3);
         SimulatedNode leader = fixture.cluster.getConsensus().getLeaderNode();
         byte[] body = SyntheticMatcher.createRequest(1 << CAMPAIGN_INDEX, 0, 1, 0);
@@ -124,6 +126,21 @@ class ThrottledCampaignTest {
         fixture.runForSeconds(1);
 
         assertThat(fixture.answers).hasSize(CELL_COUNT).containsOnly("bid");
+    }
+
+    /** It releases one price a second, and its first review precedes its adoption by any cell. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, CELL_COUNT - 1})
+    void probesEveryCellAfterItsCreation(int gatewayIndex) {
+        startCluster(true);
+        gateways.forEach(gateway -> gateway.getProcess().pauseFor(Duration.ofMillis(50)));
+        createCampaign(3600, Duration.ofHours(1), EVEN_PACING);
+        fixture.runForSeconds(CELL_COUNT + 2);
+
+        sendRequestsEvery(Duration.ofMillis(100), () -> gateways.get(gatewayIndex));
+        fixture.runForSeconds(1);
+
+        assertThat(fixture.answers).contains("bid");
     }
 
     @Test
@@ -144,10 +161,11 @@ class ThrottledCampaignTest {
     }
 
     private void startFlight(int priceCount, boolean embedsBidder, Duration duration) {
-        startFlight(priceCount, embedsBidder, duration, new Pacing(Pacing.Mode.EVEN, Pacing.NO_DAILY_BUDGET, "UTC"));
+        startCluster(embedsBidder);
+        createCampaign(priceCount, duration, EVEN_PACING);
     }
 
-    private void startFlight(int priceCount, boolean embedsBidder, Duration duration, Pacing pacing) {
+    private void startCluster(boolean embedsBidder) {
         fixture = new ScenarioFixture(
                 Durability.LOCAL, WitnessPolicy.DEFAULT, Duration.ofMillis(10), List.of(""), embedsBidder);
         scheduler = fixture.scheduler;
@@ -156,6 +174,9 @@ class ThrottledCampaignTest {
         }
         gateways = fixture.cluster.listNodes(Role.GATEWAY);
         fixture.runForSeconds(3);
+    }
+
+    private void createCampaign(int priceCount, Duration duration, Pacing pacing) {
         Instant startTime = Instant.ofEpochMilli(scheduler.getEpochMillis() + 1000);
         campaign = SyntheticMatcher.createCampaign(CAMPAIGN_INDEX, priceCount * PRICE, PRICE, PRICE)
                 .withFlight(startTime, startTime.plus(duration))

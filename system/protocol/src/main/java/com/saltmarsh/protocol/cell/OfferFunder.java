@@ -4,6 +4,7 @@ import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.FundingSource;
 import com.saltmarsh.protocol.model.Grant;
+import com.saltmarsh.protocol.model.NoBidReason;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -204,6 +205,26 @@ final class OfferFunder {
                 return;
             }
         }
+    }
+
+    /**
+     * Returns the no-bid reason for void {@code offers}. If they list every match, and each is throttled, it is {@code no-match},
+     * as from a bidder that had already learned so.
+     */
+    NoBidReason getRefusalReason(List<PendingOffer> offers) {
+        for (PendingOffer pending : offers) {
+            List<Candidate> candidates = pending.offer.candidates();
+            if (pending.offer.funded() || candidates.size() >= CANDIDATE_LIMIT) {
+                return NoBidReason.BUDGET;
+            }
+            for (Candidate candidate : candidates) {
+                CellAccount account = selector.findCurrentAccount(candidate);
+                if (account == null || !account.isThrottled()) {
+                    return NoBidReason.BUDGET;
+                }
+            }
+        }
+        return offers.isEmpty() ? NoBidReason.BUDGET : NoBidReason.NO_MATCH;
     }
 
     void extendRefusalWindow() {

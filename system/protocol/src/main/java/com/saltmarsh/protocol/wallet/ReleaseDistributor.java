@@ -328,6 +328,9 @@ final class ReleaseDistributor {
             if (throttle != null && throttle.requests.isEmpty()) {
                 long freeMicros = allocator.getGrantableMicros(campaignIndex) - throttle.queuedMicros;
                 queueProbes(campaignIndex, throttle, freeMicros, MAX_REFILLS_PER_REVIEW);
+                if (!probeBacklog.contains(campaignIndex)) {
+                    setTimer(campaignIndex, nowMillis); // Cells that are still empty need the next release.
+                }
             }
         }
     }
