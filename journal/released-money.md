@@ -65,12 +65,39 @@ A campaign whose cells all have money sleeps until one asks, for up to 30 s. `ve
 
 With these fixes, and all cells probed at once for a campaign with known demand, misses fell from 5.8% to 0.46% (32 cells, standalone bidders, `tunneled`, 50,000/s, 20 s).
 
-## What is still missed
+## Ample money ends throttling
+
+I expected another lost wake-up behind [the earlier misses](#what-was-missed-before). A trace of every request, refill and miss showed two other causes:
+
+- **Starved probes.** 1,400 of the 1,636 misses fell in seconds 3 to 8. Every even campaign starts throttled, and left that state only with 45 s of its release unspent. Until then a cell could bid only after a probe,
+  and probes waited for 26,000 timers. On 32 real gateways, with late reports, an older build missed 23% and refused some campaigns for 20 s.
+- **Money in slow cells.** Shares were sized for a burst of 60 s. The worst campaign had 600 prices unspent, nearly all in cells, while 14 cells waited for a refill.
+
+Both have one root: P5 covers a campaign from 100 prices plus 2 s of release, and throttling went on far beyond that. It now ends at 80 prices plus 1.5 s, and its sizes follow that window instead of the burst.
+The sweep checks this level, so a lost or late timer, request or probe delays it by one sweep at most. Raising the probes' budget would have left the second cause, and the dependence on a leader with time to spare.
+
+The runs have 32 cells, standalone bidders, `tunneled`, 50,000/s, 20 s and seed 1:
+
+| Version | Misses | Campaigns at 1% or more | Schedules beyond tolerance | Bids from grants | Messages/s |
+|---|---|---|---|---|---|
+| Before | 0.464% | 11 | 3 | 2.59% | 2,607 |
+| Ample money ends throttling, and empty cells are told their limits | 0.005% | 0 | 4 | 2.52% | 2,611 |
+| Also, timers and refills with demand or a short burst go first | 0.004% | 0 | 0 | 2.48% | 2,612 |
+| The same, but empty cells are not told their limits | 0.038% | 1 | 0 | 3.35% | 3,031 |
+
+At full size (250,000/s, 400 bidders, 20 s, seed 4201), the third version missed 0 of 1,726,508 impressions, against 0.32%. **It costs the leader more:** 3,185 messages/s against 3,070, 1.12% of bids from grants against 0.96%,
+and 97,000 slice entries/s. 4 of 3,521 schedules lagged beyond their tolerance, against 13, but the worst by 6.9 times, against 4. The three that I traced have a burst of two or three prices. In two, those
+waited in cells for up to a second while other cells' requests were queued. A recall of such a price, or grants for these campaigns, might help; I built neither.
+
+A real cluster then showed a fourth lost wake-up, of campaigns without ample money. One that was reviewed before any cell had adopted it probed a single cell from the backlog, and slept for 30 s. A probe from the backlog now sets the timer.
+The small `paced` test also showed `budget` no-bids for requests whose only match had just been throttled, with no time for a second auction. They are now `no-match`.
+
+## What was missed before
 
 In that run, 3 of 804 schedules lagged by more than their tolerance, by up to 1.9 times. All were flights of about 16 s, in the first 4 s after all 40,000 campaigns had started together, when 26,000 timers are due at once.
 11 campaigns missed 1% or more of their impressions, one of them 53%. I did not find its cause.
 
-The final code at full size (250,000/s, 32 cells, 400 bidders, 20 s, seed 4201, not used for tuning) **misses its targets narrowly**. The leader got 3,070 messages/s, the start included; an earlier run of 30 s had 2,632.
+That code at full size (250,000/s, 32 cells, 400 bidders, 20 s, seed 4201, not used for tuning) **misses its targets narrowly**. The leader got 3,070 messages/s, the start included; an earlier run of 30 s had 2,632.
 13 of 3,552 schedules lagged by more than their tolerance, by up to 4 times; the five that were printed are flights of about 15 s. 0.32% of impressions were missed, and 31 campaigns missed 1% or more, one of them 78%.
 0.96% of bids were grants, 5 of 5,000,000 answers were `budget` no-bids, none was late, and 681 campaigns bid within 1.3 s of their midnight. A run of 64 s, which `verify` needs to judge the ends of flights, did not fit a heap of 6 GB.
 In the run of 30 s, all 87 short flights with ample demand ended within 1% or two prices of their budget, by my own oracle.
