@@ -91,6 +91,10 @@ waited in cells for up to a second while other cells' requests were queued. A re
 
 A real cluster then showed a fourth lost wake-up, of campaigns without ample money. One that was reviewed before any cell had adopted it probed a single cell from the backlog, and slept for 30 s. A probe from the backlog now sets the timer.
 The small `paced` test also showed `budget` no-bids for requests whose only match had just been throttled, with no time for a second auction. They are now `no-match`.
+With both fixes, the run at full size missed 0 of 1,720,303 impressions, at 3,184 messages/s and 1.12% from grants. The same four of 3,519 schedules lagged, by up to 4.2 times their tolerance.
+
+The rule also ends a daily budget's throttling at midnight. In `midnight` (32 cells, 50,000/s, 12 s, seed 1), grants fell from 8.1% to 7.0% of bids and messages from 4,873/s to 4,431/s, but the latest first bid
+came 1.9 s after midnight instead of 1.4 s. I did not trace that. None of these changes has run on real processes.
 
 ## What was missed before
 
