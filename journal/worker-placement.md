@@ -42,13 +42,33 @@ On 32 CPUs, offered 250,000, where the cell's thread was 97% busy and so the lim
 
 ## Choice
 
-The number of workers stays: one fewer than the CPUs, and at most 12. They divide all CPUs but one, which gains a third where a gateway has its CPUs to itself, and showed no loss elsewhere.
+The number of workers stays: one fewer than the CPUs, and at most 12. They divide all CPUs but one, which gains a third where a gateway has its CPUs to itself, and showed no clear loss elsewhere.
 With more CPUs than workers, as under a container's quota, a share has several CPUs, so a worker can still avoid a busy one.
 
 The cell's thread is not placed, because the cells of all gateways on a machine would get the same CPU.
 
 The cost is a thread that lists the process's threads every second (0.2% of a CPU), because a thread that a worker starts inherits its share.
 A worker with a share of one CPU also cannot leave it when another process is pinned there.
+
+## The reversal
+
+Runs on different machines suggested that the shares lower the peak when all nodes share 8 CPUs. So commit 95653237 alternated three times with itself after `git revert 9ed6a182`, on an idle machine.
+Each run had two clusters at once on 8 CPUs each, and one gateway had the JVM's default inlining (325, 2500 and 15). The client was `experiments/workers/measure.py --client-threads 8 --connections 4000`,
+unverified. After 20 s of warm-up, windows of 2 s alternated between two rates. Goodput is in thousands a second, with a semicolon between runs.
+
+| variant | offered 130,000 | median | offered 160,000 | median |
+|---|---|---|---|---|
+| **Shares** | 89, 118, 75; 127, 123, 121; 125, 123, 124 | 123 | 121, 107, 79; 124, 102, 111; 104, 116, 80 | 107 |
+| No shares | 115, 121, 121; 123, 121, 119; 126, 115, 113 | 121 | 134, 99, 95; 138, 121, 120; 123, 96, 117 | 120 |
+| Shares, default inlining | 94, 114, 76; 119, 126, 124; 121, 119, 121 | 119 | 113, 104, 104; 116, 125, 96; 107, 117, 82 | 107 |
+| No shares, default inlining | 123, 120, 118; 114, 118, 109; 123, 123, 116 | 118 | 134, 92, 95; 124, 123, 140; 92, 105, 71 | 105 |
+
+Each run ended with `bin/benchmark --rate 250000` on 32 CPUs: 98.7, 96.2 and 98.3% were good with shares, and 97.4, 95.4 and 69.1% without. The host was contended during the last.
+
+**The shares stay.** Without them, the median at 160,000 was higher in one cluster and not in the other, and the whole machine was no better. They do have a cost: the cell's thread waited about 0.4 µs more
+per request for a CPU, and the median p99 at 160,000 was 15.6 ms against 12.7.
+
+**The reduced inlining stays too.** At 130,000, a worker took 37 to 40 µs per request with it, and 36 to 41 with the defaults, whose compiler was still busier after 30 s.
 
 ## `cluster up --pin-cpus`
 
