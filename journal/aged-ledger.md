@@ -8,8 +8,8 @@ Each figure is from one run.
 |---|---|
 | `wallet restore` | 271 s |
 | `cluster up`, when every replica has the history | 22 s |
-| A rollup | [Stalled the wallet](bug-rollup-stalls-aged-wallet.md) |
-| A backup, and a copy to an empty replica | [Neared or exceeded timeouts](bug-long-history-exceeds-timeouts.md) |
+| A rollup | [Stalled the wallet](bugs/rollup-stalls-aged-wallet.md) |
+| A backup, and a copy to an empty replica | [Neared or exceeded timeouts](bugs/long-history-exceeds-timeouts.md) |
 
 After those fixes:
 

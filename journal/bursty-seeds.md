@@ -4,12 +4,12 @@
 A first attempt made 11 of 12 intervals shorter than 0.2 ms, for about six times the rate. Then 22 of 1,200 seeds (from 50000) failed
 "every budget is spent to within one price".
 
-**Wrong guess.** That bursts strand a remainder, as [earlier bugs](bug-remainder-below-floor.md) did. In all 22 seeds every small budget was spent.
+**Wrong guess.** That bursts strand a remainder, as [earlier bugs](bugs/remainder-below-floor.md) did. In all 22 seeds every small budget was spent.
 The one that was not had a million prices, and its campaign was bidding when the run ended.
 
 **Cause.** Before that check, the workload lowers each large budget to its reported spend plus 60 prices, once a second.
 The reported spend is up to 80 ms old, and the recall needs the cell's next report and one more. At about 800 bids a second, 60 prices last 75 ms. So spend passed the
-new budget before it bound, and the wallet [refused the decrease](bug-refused-decrease-cut-budget.md), as the API promises with 409.
+new budget before it bound, and the wallet [refused the decrease](bugs/refused-decrease-cut-budget.md), as the API promises with 409.
 
 | Evidence, in each of the 22 seeds | Result |
 |---|---|
@@ -36,7 +36,7 @@ A modulus of 8 would have tied bursts to one number of zones. The other seeds dr
 | Time, in two alternating runs | 29.6 and 27.1 s | 30.5 and 24.9 s |
 
 The share of bids in batches did not rise. It needs an embedded bidder, local durability, one impression and a slice that pays, and bursts change none of the first three.
-With bursts in every seed, one of 5,000 failed, which showed [a late timer](bug-zone-change-delays-timer.md).
+With bursts in every seed, one of 5,000 failed, which showed [a late timer](bugs/zone-change-delays-timer.md).
 
 **Rules that seeds do not reach.** `EmbeddedBidder.isInStep` was never false in 1,000 seeds with bursts, so `EmbeddedBidderTest` checks it directly.
 `BatchDeliveryScenarioTest` lets the lease expire, and the floor rise, during a batch's sync. The floor is checked twice, by `StreamWitnesses.isWitnessed` and by

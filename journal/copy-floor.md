@@ -60,6 +60,6 @@ zones, and such a gateway normally reaches no bidder there either. One that does
 - The request path reads three more fields. Its throughput was not measured again.
 - After the loss of a zone in the simulator, the other cells bid within 300 ms, or 700 ms if it had the leader. The old rules passed four of those six cases.
 - A cluster on two hosts stops when one fails, until an operator forgets it.
-- A bidder on another host than its gateway no longer waits for a silent witness, and [only briefly](bug-unwitnessed-bids-at-join.md) for one that is joining or reset. It bids at the floor meanwhile, so the loss of both
+- A bidder on another host than its gateway no longer waits for a silent witness, and [only briefly](bugs/unwitnessed-bids-at-join.md) for one that is joining or reset. It bids at the floor meanwhile, so the loss of both
   machines in that time leaves money in doubt. So can the loss of a zone in a cluster with only two.
 - When a cluster grows from one host to two, its bidders pause until they have a witness on the second.

@@ -34,7 +34,7 @@ used 3.3 to 3.6 CPUs.
 | timeouts | cause | state |
 |---|---|---|
 | Second 7, and at random | `TieredStopAtLevel=1` shrinks the code cache from 240 to 48 MB, so each bidder ran a full collection (`CodeCache GC Threshold`) in its warm-up or under load, often at its first scrape. Logged pauses were 155 to 264 ms. The metric probes also created twelve HTTP clients. | The suite reserves 240 MB and reuses one client. Three later profiles had no full collection. |
-| A restarted gateway's first second | It was ready while it still [filled and collected its heap](bug-gateway-ready-during-heap-touch.md). | Fixed |
+| A restarted gateway's first second | It was ready while it still [filled and collected its heap](bugs/gateway-ready-during-heap-touch.md). | Fixed |
 | Second 0 | Load starts at its full rate. Each gateway's compiler then takes about a fifth of a CPU, and the bidders get less than in later seconds. In single runs p99 was 36 to 215 ms. | Reduced, see [below](#the-warm-ups-skipped-stages) |
 | A node's start | The new JVM takes 1 to 1.3 CPUs. [Lower priorities](start.md#the-low-priorities-made-a-restart-of-everything-slow) failed earlier. | Open |
 | A leadership transfer under quorum durability | In one of three transfers of a run, the new leader compiled for 500 ms, and 261 requests timed out. | Open |

@@ -18,7 +18,7 @@ Without the packet limit, dense Zipf demand had 81 misses instead of 2,340. Stal
 
 1. A share stays reserved at the leader until the follower returns it, or a committed report settles it.
 2. A report lists the follower's grants of its unreported offers, and a cell changes followers only with a report.
-3. A cell accepts at most 32 unsettled grants of a campaign, and none once it knows of a later term or of [a revision that no renewal has covered](bug-follower-grant-at-raised-price.md).
+3. A cell accepts at most 32 unsettled grants of a campaign, and none once it knows of a later term or of [a revision that no renewal has covered](bugs/follower-grant-at-raised-price.md).
 4. The ledger marks the lease as delegated. Its fence then keeps the allowance plus those 32 prices as a holdback, as an election does.
 5. A fence ends the lending to that follower, and no other lease's overdraft lowers the fenced lease's limit.
 6. The leader frees a lost follower's share when each of its cells has confirmed that it accepts nothing more, or is fenced. No election is needed.

@@ -76,5 +76,5 @@ them include the following, whose effects on the p99 were not measured separatel
 
 In one JVM that ran 808 tests, two deterministic tests got a wrongly joined campaign, and offsets that the bounds-checked reader cannot
 return. The same classes passed in over 100 other JVMs with varied compiler options. The code read `(condition ? source : this).getPart()`
-on two new objects, so I suspect C2's `ReduceAllocationMerges` in JDK 25.0.3, which has known defects. That was unproven then, and is [confirmed now](bug-allocation-merges.md). The join no longer
+on two new objects, so I suspect C2's `ReduceAllocationMerges` in JDK 25.0.3, which has known defects. That was unproven then, and is [confirmed now](bugs/allocation-merges.md). The join no longer
 selects between objects, and it checks its result. `conf/common.jvm` also turns that optimization off, at a cost that was not measured.

@@ -10,7 +10,7 @@ A verdict rests on reading the diff, unless its row names a run.
 |---|---|---|
 | `SliceSimulationTest.spendsBudgetToLastPrice...`: a mean of four seeds | Weaker without need; restored | The file is 0.3.0's again. See [below](#late-grants). |
 | `write-off` | As strict | It passes on real processes. A write-off that charges about half fails on `charged_micros`. One that also returns the shown amount fails on the exported adjustments. Both comparisons are exact. |
-| `addedGatewaySendsNoBidWithoutAWitness`, `firstBidderOfACellWaits...`, `bidderWaitsForAWitnessWhoseConnectionWasReset`: deleted | Weaker without need; restored | They showed [a real regression](bug-unwitnessed-bids-at-join.md), which is fixed. |
+| `addedGatewaySendsNoBidWithoutAWitness`, `firstBidderOfACellWaits...`, `bidderWaitsForAWitnessWhoseConnectionWasReset`: deleted | Weaker without need; restored | They showed [a real regression](bugs/unwitnessed-bids-at-join.md), which is fixed. |
 | `repeatedPacketLossAtTheGateway...`: deleted | Weaker without need; restored | It passes unchanged. |
 | `joiningBidderWaitsForADelayedWitness`, `leaseClosesAfterTheGatewayHasLostAllOtherBidders`: deleted | Weaker, as designed | They still fail. The gateway reaches no other bidder, so the witnesses shrink to the floor at once, and no longer after 2 s. Losing that gateway and its bidder then leaves money in doubt. |
 | `packetLossAtTheGatewayKeepsTheRemoteCopy`, `firstBiddersOfACellWaitForARemoteWitness...`: deleted | Weaker, as designed | They still fail. They have two zones, and the floor requires a second zone only with three. |

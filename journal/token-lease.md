@@ -47,5 +47,5 @@ the lease's expiry, the restore rule or the migration. `TokenIT` runs an outage,
 **Limits.**
 - Every node has the one certificate that the Raft port accepts. No command turns it into a token, but a program that speaks
   the Raft protocol could. Closing that needs a certificate for each role.
-- One gateway's copy was trusted to be complete, which [a removed gateway's is not](bug-removed-gateway-revives-token.md).
+- One gateway's copy was trusted to be complete, which [a removed gateway's is not](bugs/removed-gateway-revives-token.md).
 - If every gateway's disk is lost with the wallet's, nothing knows of the revocations since the backup.

@@ -15,7 +15,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The limits of bidding without a round trip to the wallet. */
 class DurabilityLimitsTest {
     @Test
-    @ExpectedToFail(value = "journal/bug-cut-off-cell-in-doubt.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/cut-off-cell-in-doubt.md", withExceptions = AssertionError.class)
     void cutOffCellIsSettledUnderLocalDurability() {
         assertCutOffCellIsSettled(Durability.LOCAL);
     }
@@ -26,7 +26,7 @@ class DurabilityLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-unsent-offers-presumed.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/unsent-offers-presumed.md", withExceptions = AssertionError.class)
     void offersThatTheGatewayNeverReceivedAreFreeUnderLocalDurability() {
         assertUnreceivedOffersAreFree(Durability.LOCAL);
     }
@@ -42,7 +42,7 @@ class DurabilityLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-quorum-outage-fences.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/quorum-outage-fences.md", withExceptions = AssertionError.class)
     void walletOutageFencesNoGatewayUnderQuorumDurability() {
         assertWalletOutageFencesNoGateway(Durability.QUORUM);
     }

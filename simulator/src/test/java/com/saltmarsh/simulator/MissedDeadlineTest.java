@@ -79,7 +79,7 @@ class MissedDeadlineTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bug-slow-restart-of-everything.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "journal/bugs/slow-restart-of-everything.md", withExceptions = AssertionError.class)
     void recoversFromRestartOfEveryNodeWithLongRunQueues() {
         assertThat(isReadyAfterRestartOfEveryNode(Duration.ofMillis(500))).isTrue();
     }
