@@ -10,7 +10,6 @@ import re
 import statistics
 import subprocess
 import time
-from pathlib import Path
 
 import measure
 
