@@ -96,6 +96,20 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
         return new EvenRelease(flight, day, burstMicros, Math.max(anchorMillis, timeMillis), releasedMicros);
     }
 
+    /** Ends the day's line at {@code releasedMicros}, so that neither time nor used money releases more until the next day starts. */
+    EvenRelease endDay(long timeMillis, long releasedMicros) {
+        return new EvenRelease(
+                flight,
+                new SpendLine(
+                        day.startMillis(),
+                        Math.min(day.startMicros(), releasedMicros),
+                        day.endMillis(),
+                        releasedMicros),
+                burstMicros,
+                Math.max(anchorMillis, timeMillis),
+                releasedMicros);
+    }
+
     /**
      * Starts the line of {@code spendDay} one price ahead, unless the flight's line is lower. The result depends on no current
      * time, so a campaign can compute it whenever it is read.

@@ -306,8 +306,13 @@ public final class Schedules {
             long releasedMicros = Math.max(
                     spentMicros + spentDeltaMicros,
                     even.getReleasedMicros(timeMillis, spentMicros + getInDoubtMicros(campaignIndex)));
-            // Money that leaves doubt lowers the cap, which must not take back a release.
-            if (releasedMicros != lineMicros || inDoubtDeltaMicros < 0) {
+            if (schedule.terms().hasDailyBudget()
+                    && getLatestUseMillis(spentDeltaMicros, inDoubtDeltaMicros)
+                            >= day.getNextStartMillis(getZoneDay(schedule))) {
+                // The next day can start seconds late. Each use would meanwhile release more of this day's remainder.
+                even = even.endDay(timeMillis, releasedMicros);
+            } else if (releasedMicros != lineMicros || inDoubtDeltaMicros < 0) {
+                // Money that leaves doubt lowers the cap, which must not take back a release.
                 even = even.moveAnchor(timeMillis, releasedMicros);
             }
         }
@@ -318,6 +323,14 @@ public final class Schedules {
             schedules.set(campaignIndex, schedule);
         }
         lastEvaluation = Evaluation.NONE;
+    }
+
+    /** Returns the latest time of a bid that the change can pay for, and at least the committed time. */
+    private long getLatestUseMillis(long spentDeltaMicros, long inDoubtDeltaMicros) {
+        if (inDoubtDeltaMicros > 0) {
+            return timeMillis + RECOVERY_HORIZON_TTL_COUNT * leaseTtlMillis;
+        }
+        return spentDeltaMicros > 0 ? Math.max(timeMillis, chargeMillis) : timeMillis;
     }
 
     long getReleaseMicros(int campaignIndex, long durationMillis) {

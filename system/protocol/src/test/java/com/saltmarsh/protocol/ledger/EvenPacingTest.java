@@ -130,6 +130,83 @@ class EvenPacingTest {
         assertThat(fixture.getStatus().expectedSpentMicros()).hasValue(dailyMicros + 12 * HOUR);
     }
 
+    /** Releases 4 prices in 1,000 s, so the burst of a whole day is 2 prices. */
+    private static Campaign createSlowDailyCampaign() {
+        return createCampaign(100_000 * PRICE, 340 * PRICE, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void spendAfterMidnightReleasesNoMoreOfTheOldDay(boolean isMidnightCommitted) {
+        fixture.putCampaign(createSlowDailyCampaign());
+        Cell silentCell = fixture.openCell();
+        long committedMillis = MIDNIGHT + DAY + (isMidnightCommitted ? 0 : -1000);
+        fixture.advanceTo(MIDNIGHT + DAY - 1000);
+
+        for (int count = 0; count < 5; count++) {
+            fixture.stampTime(committedMillis + 100L * count);
+            cell.reportSpend(cell.takeSlice(BUDGET), MIDNIGHT + DAY + 1000);
+        }
+        assertThat(fixture.getSpentMicros()).isEqualTo(2 * PRICE);
+
+        silentCell.finishLease();
+        fixture.advanceTo(MIDNIGHT + DAY + 2000);
+        assertThat(cell.spendAvailable()).isZero();
+        spendUntil(MIDNIGHT + 2 * DAY - 1);
+        assertThat(fixture.getSpentMicros()).isEqualTo(340 * PRICE);
+    }
+
+    /** A cell that is cut off bids until its lease expires. */
+    @ParameterizedTest
+    @ValueSource(longs = {-10_000, 1000})
+    void doubtNearMidnightReleasesNoMoreOfTheOldDay(long offsetMillis) {
+        fixture.putCampaign(createSlowDailyCampaign());
+        Cell lostCell = fixture.openCell();
+        fixture.advanceTo(MIDNIGHT + DAY - 11_000);
+        lostCell.takeSlice(BUDGET);
+        fixture.stampTime(MIDNIGHT + DAY + offsetMillis);
+
+        lostCell.markInDoubt();
+        fixture.advanceTo(MIDNIGHT + DAY + 2000);
+        lostCell.finishLease();
+
+        assertThat(cell.spendAvailable()).isEqualTo(2 * PRICE);
+    }
+
+    /** The days start late, the committed time lags, and the demand and the reports are irregular. */
+    @Test
+    void bidsOfADayStayWithinItsLinePlusTheBurstOfTheDayBefore() {
+        for (int seed = 0; seed < 500; seed++) {
+            var random = new SplittableRandom(seed);
+            long firstDayMillis = 1 + random.nextLong(1L << random.nextInt(12, 26));
+            long dailyMicros = PRICE << random.nextInt(2, 20);
+            long nowMillis = MIDNIGHT - firstDayMillis;
+            var subject = new ScheduleFixture(nowMillis);
+            Cell spender = subject.openCell();
+            subject.putCampaign(createCampaign(100 * dailyMicros, dailyMicros, 0));
+            double burstMicros = Math.max(2 * PRICE, dailyMicros * Math.min(0.02, 60_000 / (0.98 * firstDayMillis)));
+            long dayStartMillis = MIDNIGHT + random.nextLong(5000);
+            long todayMicros = 0;
+            nowMillis = Math.max(nowMillis, MIDNIGHT - 3000);
+            for (int step = 0; step < 100; step++) {
+                nowMillis += random.nextLong(200);
+                if (nowMillis >= dayStartMillis) {
+                    subject.advanceTo(nowMillis);
+                } else if (random.nextInt(4) == 0) {
+                    subject.stampTime(nowMillis);
+                }
+                spender.takeSlice(random.nextLong(1L << random.nextInt(8, 30)));
+                long spendMicros = random.nextLong(spender.getHeldMicros() + 1);
+                spender.reportSpend(spendMicros, nowMillis);
+                todayMicros += nowMillis >= MIDNIGHT ? spendMicros : 0;
+                assertThat((double) todayMicros)
+                        .as("seed=%d step=%d", seed, step)
+                        .isLessThanOrEqualTo(
+                                burstMicros + 1 + dailyMicros * Math.max(0, nowMillis - MIDNIGHT) / (0.98 * DAY));
+            }
+        }
+    }
+
     @Test
     void lowerOfTheFlightsAndTheDaysRateApplies() {
         fixture.putCampaign(createCampaign(BUDGET, BUDGET, END));
