@@ -1,4 +1,4 @@
-Superseded by [worker-overload.md](worker-overload.md) for the delay of refusals, the order of reads, and forwarding.
+Superseded by [worker-overload.md](worker-overload.md) for the delay of refusals, the order of reads, and forwarding. The limit now applies [only while a thread is busy](admission-by-busy-share.md).
 
 # Admission in the workers
 

@@ -1,3 +1,5 @@
+Superseded by [admission-by-busy-share.md](admission-by-busy-share.md) for when the shares apply.
+
 # A share of the CPUs for each worker
 
 ## Problem

@@ -1,3 +1,5 @@
+Superseded by [admission-by-busy-share.md](admission-by-busy-share.md) for when rounds start.
+
 # A worker's CPU time, and rounds
 
 ## Problem

@@ -3,6 +3,7 @@ package com.saltmarsh.transport;
 import com.saltmarsh.os.TimeSlices;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
@@ -17,17 +18,25 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 
 /** Creates Netty event loops and their channels: epoll on Linux, NIO elsewhere. The threads are daemons. */
 public final class EventLoops {
     private EventLoops() {}
 
     public static EventLoopGroup createGroup(String threadName, int threadCount) {
-        return createGroup(threadName, threadCount, createHandlerFactory());
+        return createGroup(threadName, threadCount, Duration.ZERO);
     }
 
-    private static EventLoopGroup createGroup(String threadName, int threadCount, IoHandlerFactory handlerFactory) {
-        return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName, true), handlerFactory);
+    private static EventLoopGroup createGroup(String threadName, int threadCount, Duration pollInterval) {
+        return new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory(threadName, true), createHandlerFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+                return new MeteredEventLoop(
+                        this, executor, factory, pollInterval.toNanos(), new BusyMeter(System.nanoTime()));
+            }
+        };
     }
 
     private static IoHandlerFactory createHandlerFactory() {
@@ -39,13 +48,9 @@ public final class EventLoops {
         return shortenTimeSlices(createGroup(threadName, threadCount));
     }
 
-    /** Creates low-latency event loops that, under load, poll their sockets only once per {@code pollInterval}. */
+    /** Creates low-latency event loops that, while they are busy, poll their sockets only once per {@code pollInterval}. */
     public static EventLoopGroup createPacedGroup(String threadName, int threadCount, Duration pollInterval) {
-        IoHandlerFactory factory = createHandlerFactory();
-        return shortenTimeSlices(createGroup(
-                threadName,
-                threadCount,
-                executor -> new PacedIoHandler(factory.newHandler(executor), pollInterval.toNanos())));
+        return shortenTimeSlices(createGroup(threadName, threadCount, pollInterval));
     }
 
     private static EventLoopGroup shortenTimeSlices(EventLoopGroup group) {
@@ -56,6 +61,11 @@ public final class EventLoops {
 
     public static EventLoop createLoop(String threadName) {
         return createGroup(threadName, 1).next();
+    }
+
+    /** Returns the share of the last 40 ms in which {@code loop} had work. This class must have created it. Any thread may call this. */
+    public static double getBusyShare(EventLoop loop) {
+        return ((MeteredEventLoop) loop).meter.getBusyShare();
     }
 
     /** Runs {@code task} once the loop has handled its ready sockets and tasks, before it waits for more. */

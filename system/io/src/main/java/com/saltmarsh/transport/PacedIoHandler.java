@@ -8,43 +8,38 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a loaded event loop poll its sockets at intervals, so that several requests share one wake-up and warm caches. A
- * task or a timer still wakes the loop at once, and it then polls too. See journal/worker-rounds.md.
+ * Measures how long an event loop waits, and makes a busy one poll its sockets at intervals, so that several requests
+ * share one wake-up and warm caches. A task or a timer still wakes the loop at once, and it then polls too. See
+ * journal/worker-rounds.md.
  */
 final class PacedIoHandler implements IoHandler {
-    /** With fewer events in an interval, its timer would add more wake-ups than it saves. */
-    private static final int MIN_EVENTS_PER_INTERVAL = 2;
-
-    /** The event rate is measured over this period. */
-    static final long WINDOW_NANOS = 16_000_000;
+    /** Below this, the saved CPU time is not worth the delay. */
+    static final double MIN_PACED_BUSY_SHARE = 0.5;
 
     private final IoHandler handler;
     private final long intervalNanos;
+    private final BusyMeter meter;
     private long lastPollNanos = System.nanoTime();
-    private long windowStartNanos = lastPollNanos;
-    private long windowEventCount;
-    private boolean isLoaded;
     private volatile @Nullable Thread parkedThread;
 
-    PacedIoHandler(IoHandler handler, long intervalNanos) {
+    /** With an {@code intervalNanos} of 0, the loop always polls at once. */
+    PacedIoHandler(IoHandler handler, long intervalNanos, BusyMeter meter) {
         this.handler = handler;
         this.intervalNanos = intervalNanos;
+        this.meter = meter;
     }
 
     @Override
     public int run(IoHandlerContext context) {
-        if (isLoaded && context.canBlock()) {
+        long startNanos = System.nanoTime();
+        boolean canBlock = context.canBlock();
+        if (canBlock && intervalNanos > 0 && meter.getBusyShare() >= MIN_PACED_BUSY_SHARE) {
             waitForInterval(context);
         }
-        int eventCount = handler.run(context);
+        var timedContext = new TimedContext(context);
+        int eventCount = handler.run(timedContext);
         lastPollNanos = System.nanoTime();
-        windowEventCount += eventCount;
-        long windowNanos = lastPollNanos - windowStartNanos;
-        if (windowNanos >= WINDOW_NANOS) {
-            isLoaded = windowEventCount * intervalNanos >= MIN_EVENTS_PER_INTERVAL * windowNanos;
-            windowStartNanos = lastPollNanos;
-            windowEventCount = 0;
-        }
+        meter.recordIteration(canBlock ? lastPollNanos - startNanos - timedContext.activeNanos : 0, lastPollNanos);
         return eventCount;
     }
 
@@ -91,5 +86,40 @@ final class PacedIoHandler implements IoHandler {
     @Override
     public boolean isCompatible(Class<? extends IoHandle> handleType) {
         return handler.isCompatible(handleType);
+    }
+
+    /** Asks the handler for the time that it spent on events. */
+    private static final class TimedContext implements IoHandlerContext {
+        private final IoHandlerContext context;
+        private long activeNanos;
+
+        TimedContext(IoHandlerContext context) {
+            this.context = context;
+        }
+
+        @Override
+        public boolean canBlock() {
+            return context.canBlock();
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+            return context.delayNanos(nowNanos);
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return context.deadlineNanos();
+        }
+
+        @Override
+        public boolean shouldReportActiveIoTime() {
+            return true;
+        }
+
+        @Override
+        public void reportActiveIoTime(long nanos) {
+            activeNanos += nanos;
+        }
     }
 }

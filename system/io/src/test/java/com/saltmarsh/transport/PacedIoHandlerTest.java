@@ -19,15 +19,15 @@ import org.junit.jupiter.api.Timeout;
 class PacedIoHandlerTest {
     private final Semaphore reads = new Semaphore(0);
     private EventLoop loop;
+    private Duration readDelay = Duration.ZERO;
 
     @AfterEach
     void stopLoop() {
         var _ = loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 
-    /** With this interval, one event in a window is a load. */
     @Test
-    void loadedLoopReadsOnlyWhenTaskOrTimerWakesIt() throws Exception {
+    void busyLoopReadsOnlyWhenTaskOrTimerWakesIt() throws Exception {
         try (Socket peer = connectLoop(Duration.ofHours(1))) {
             sendUntilUnread(peer);
             loop.execute(() -> {});
@@ -43,11 +43,9 @@ class PacedIoHandlerTest {
     void idleLoopReadsAtOnce() throws Exception {
         try (Socket peer = connectLoop(Duration.ofHours(1))) {
             sendUntilUnread(peer);
-            // Each of these tasks ends a window, and the last has no event.
-            for (int count = 0; count < 3; count++) {
-                Thread.sleep(Duration.ofNanos(2 * PacedIoHandler.WINDOW_NANOS));
-                loop.submit(() -> {}).get();
-            }
+            do {
+                Thread.sleep(100);
+            } while (loop.submit(() -> EventLoops.getBusyShare(loop)).get() > 0.01);
             reads.drainPermits();
 
             peer.getOutputStream().write(0);
@@ -56,8 +54,27 @@ class PacedIoHandlerTest {
         }
     }
 
+    @Test
+    void timeInASocketsHandlerCountsAsBusy() throws Exception {
+        readDelay = Duration.ofMillis(200);
+        try (Socket peer = connectLoop(Duration.ZERO)) {
+            do {
+                peer.getOutputStream().write(0);
+                assertThat(reads.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+            } while (EventLoops.getBusyShare(loop) < 0.9);
+        }
+    }
+
     private void sendUntilUnread(Socket peer) throws Exception {
         do {
+            loop.submit(() -> {
+                        Thread.sleep(200);
+                        EventLoops.runAfterIteration(loop, () -> loop.execute(() -> {}));
+                        return null;
+                    })
+                    .get();
+            // The loop has meanwhile measured that task, and begun to wait.
+            Thread.sleep(20);
             peer.getOutputStream().write(0);
         } while (reads.tryAcquire(200, TimeUnit.MILLISECONDS));
     }
@@ -70,7 +87,8 @@ class PacedIoHandlerTest {
             var channel = EventLoops.createClientChannel();
             channel.pipeline().addLast(new SimpleChannelInboundHandler<Object>() {
                 @Override
-                protected void channelRead0(ChannelHandlerContext context, Object message) {
+                protected void channelRead0(ChannelHandlerContext context, Object message) throws InterruptedException {
+                    Thread.sleep(readDelay);
                     reads.release();
                 }
             });

@@ -3,6 +3,8 @@ package com.saltmarsh.node;
 import com.saltmarsh.os.CpuSet;
 import com.saltmarsh.os.NativeThread;
 import com.saltmarsh.os.TimeSlices;
+import com.saltmarsh.transport.EventLoops;
+import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -13,8 +15,8 @@ import picocli.CommandLine.Option;
 /**
  * The CPUs of a node's threads. They apply once the node has started, so that its start can use every CPU.
  *
- * <p>A gateway's workers always divide the CPUs, because Linux often wakes two of them on one CPU while another is idle.
- * See journal/worker-placement.md.
+ * <p>A gateway's workers divide the CPUs while they are busy, because Linux often wakes two of them on one CPU while
+ * another is idle. Otherwise they may use any CPU, so that they can avoid one that other work takes. See journal/worker-placement.md.
  *
  * <p>Pinning the event loop shortens the latency tail of a busy machine. It is off because a pinned event loop cannot leave a CPU that
  * other work takes, so turn it on only for CPUs that nothing else uses. See journal/cpu-placement.md.
@@ -28,6 +30,11 @@ public final class CpuOptions {
 
     /** Every bid waits for the log writer, and after a start for the compilers. */
     private static final Pattern FOREGROUND_THREAD = Pattern.compile("receipt-writer|C[12] Compiler.*");
+
+    /** The workers get their CPU shares above the first mean busy share, and keep them above the second. */
+    private static final double PLACING_BUSY_SHARE = 0.5;
+
+    private static final double RELEASING_BUSY_SHARE = 0.3;
 
     @Option(
             names = "--event-loop-cpus",
@@ -51,7 +58,8 @@ public final class CpuOptions {
     private CpuSet backgroundCpus = CpuSet.EMPTY;
 
     private List<NativeThread> placedThreads = List.of();
-    private int workerCount;
+    private List<EventLoop> workerLoops = List.of();
+    private boolean areWorkersPlaced;
 
     /** Tries each CPU on the calling thread, because a container can forbid one that the machine has. */
     void validate() {
@@ -71,24 +79,30 @@ public final class CpuOptions {
     }
 
     /** A new thread inherits the CPUs of its creator, which may be the event loop, so the threads are listed every second. */
-    void startPlacingThreads(int workerCount) {
-        this.workerCount = workerCount;
-        if (workerCount < 2 && eventLoopCpus.isEmpty() && otherCpus.isEmpty() && backgroundCpus.isEmpty()) {
+    void startPlacingThreads(List<EventLoop> workerLoops) {
+        this.workerLoops = workerLoops;
+        if (workerLoops.size() < 2 && eventLoopCpus.isEmpty() && otherCpus.isEmpty() && backgroundCpus.isEmpty()) {
             return;
         }
         if (otherCpus.isEmpty()) {
             otherCpus = CpuSet.readAffinity(TimeSlices.CURRENT_THREAD).subtract(eventLoopCpus);
         }
-        placeNewThreads();
+        placeThreads();
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().daemon().name("cpu-placement").factory())
-                .scheduleWithFixedDelay(Halt.guardTask(this::placeNewThreads), 1, 1, TimeUnit.SECONDS);
+                .scheduleWithFixedDelay(Halt.guardTask(this::placeThreads), 1, 1, TimeUnit.SECONDS);
     }
 
-    private void placeNewThreads() {
+    private void placeThreads() {
+        double busyShare = workerLoops.stream()
+                .mapToDouble(EventLoops::getBusyShare)
+                .average()
+                .orElse(0);
+        boolean wereWorkersPlaced = areWorkersPlaced;
+        areWorkersPlaced = busyShare > (wereWorkersPlaced ? RELEASING_BUSY_SHARE : PLACING_BUSY_SHARE);
         List<NativeThread> threads = NativeThread.listThreads();
         for (NativeThread thread : threads) {
-            if (!placedThreads.contains(thread)) {
+            if (areWorkersPlaced != wereWorkersPlaced || !placedThreads.contains(thread)) {
                 // An empty set leaves the thread where it is.
                 selectCpus(thread.name()).trySetAffinity(thread.id());
             }
@@ -102,7 +116,9 @@ public final class CpuOptions {
         }
         Matcher worker = WORKER_THREAD.matcher(threadName);
         if (worker.matches()) {
-            return selectWorkerCpus(otherCpus, Integer.parseInt(worker.group(1)) - 1, workerCount);
+            return areWorkersPlaced
+                    ? selectWorkerCpus(otherCpus, Integer.parseInt(worker.group(1)) - 1, workerLoops.size())
+                    : otherCpus;
         }
         return backgroundCpus.isEmpty() || FOREGROUND_THREAD.matcher(threadName).matches() ? otherCpus : backgroundCpus;
     }

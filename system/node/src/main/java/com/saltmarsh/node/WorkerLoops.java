@@ -11,7 +11,7 @@ final class WorkerLoops {
     /** More workers than this would saturate the cell's thread. */
     private static final int MAX_WORKER_COUNT = 12;
 
-    /** The longest time for which a loaded worker leaves a request unread in order to batch it with others. */
+    /** The longest time for which a busy worker leaves a request unread in order to batch it with others. */
     private static final Duration POLL_INTERVAL = Duration.ofNanos(500_000);
 
     private WorkerLoops() {}

@@ -10,6 +10,9 @@ import io.netty.channel.EventLoop;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -71,22 +74,43 @@ class CpuOptionsTest {
         }
         assertThat(loop.submit(readAffinity).get()).isEqualTo(ALL_CPUS);
 
-        parseOptions("--event-loop-cpus=" + loopCpus).startPlacingThreads(workers.size());
+        parseOptions("--event-loop-cpus=" + loopCpus).startPlacingThreads(workers);
 
-        assertThat(workers.getFirst().submit(readAffinity).get())
-                .isEqualTo(CpuOptions.selectWorkerCpus(otherCpus, 0, 2));
-        assertThat(workers.getLast().submit(readAffinity).get())
-                .isEqualTo(CpuOptions.selectWorkerCpus(otherCpus, 1, 2));
+        waitForAffinity(workers.getFirst(), otherCpus);
+        var isBusy = new AtomicBoolean(true);
+        workers.forEach(worker -> repeatSleep(worker, isBusy));
+        waitForAffinity(workers.getFirst(), CpuOptions.selectWorkerCpus(otherCpus, 0, 2));
+        waitForAffinity(workers.getLast(), CpuOptions.selectWorkerCpus(otherCpus, 1, 2));
+        isBusy.set(false);
+        // Like a gateway's workers, these wake up regularly, which updates their busy share.
+        workers.forEach(worker -> {
+            var _ = worker.scheduleWithFixedDelay(() -> {}, 0, 100, TimeUnit.MILLISECONDS);
+        });
+        waitForAffinity(workers.getFirst(), otherCpus);
+        waitForAffinity(workers.getLast(), otherCpus);
 
         assertThat(loop.submit(readAffinity).get()).isEqualTo(loopCpus);
         assertThat(readOwnAffinity()).isEqualTo(otherCpus);
         loop.submit(() -> laterLoop.execute(() -> {})).get();
-        for (int count = 0;
-                count < 1500 && !laterLoop.submit(readAffinity).get().equals(otherCpus);
-                count++) {
+        waitForAffinity(laterLoop, otherCpus);
+    }
+
+    /** Keeps {@code loop} from waiting for events while {@code isBusy} holds. */
+    private static void repeatSleep(EventLoop loop, AtomicBoolean isBusy) {
+        loop.execute(() -> {
+            LockSupport.parkNanos(1_000_000);
+            if (isBusy.get()) {
+                EventLoops.runAfterIteration(loop, () -> repeatSleep(loop, isBusy));
+            }
+        });
+    }
+
+    private static void waitForAffinity(EventLoop loop, CpuSet expectedCpus) throws Exception {
+        Callable<CpuSet> readAffinity = CpuOptionsTest::readOwnAffinity;
+        for (int count = 0; count < 1500 && !loop.submit(readAffinity).get().equals(expectedCpus); count++) {
             Thread.sleep(20);
         }
-        assertThat(laterLoop.submit(readAffinity).get()).isEqualTo(otherCpus);
+        assertThat(loop.submit(readAffinity).get()).isEqualTo(expectedCpus);
     }
 
     private static CpuSet readOwnAffinity() {

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.EventListener;
 import com.saltmarsh.protocol.cell.RequestStage;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.Ranking;
+import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,8 @@ final class Worker implements BidHandler {
     public void onBidRequest(byte[] body, BidExchange exchange) {
         long nowNanos = System.nanoTime();
         long waitNanos = nowNanos - exchange.getCompletionNanos();
-        boolean isAdmitted = admission.tryAdmit(waitNanos, pool.inbox.getDelayNanos(nowNanos), nowNanos);
+        double busyShare = Math.max(EventLoops.getBusyShare(loop), EventLoops.getBusyShare(cell.getLoop()));
+        boolean isAdmitted = admission.tryAdmit(waitNanos, pool.inbox.getDelayNanos(nowNanos), busyShare, nowNanos);
         if (nowNanos - computeExpiryNanos(exchange, 0) >= 0) {
             responder.sendTimeout(exchange, RequestStage.READ);
         } else if (!isAdmitted && exchange.followsResponse() && tmaxScanner.findShortTmaxMillis(body) == 0) {

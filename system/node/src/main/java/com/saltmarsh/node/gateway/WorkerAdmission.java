@@ -1,12 +1,19 @@
 package com.saltmarsh.node.gateway;
 
 /**
- * Decides from a request's measured wait whether its worker takes it. After a stall, nearly every request that can still
- * be in time is admitted. The longer requests keep waiting, the lower the limit, so in overload the wait settles at a
- * quarter of the deadline, and at a fifth if admitted requests time out. See journal/worker-admission.md.
+ * Decides from a request's measured wait whether its worker takes it. A refusal only frees time on the gateway's threads,
+ * so while those have idle time, every request that can still be in time is admitted. While one is saturated, the limit
+ * falls as requests keep waiting: the wait settles at a quarter of the deadline, and at a fifth if admitted requests
+ * time out. See journal/worker-admission.md and journal/admission-by-busy-share.md.
  */
 final class WorkerAdmission {
-    /** The limit is this share of the deadline, less {@link #MEAN_WAIT_MULTIPLE} times the mean wait. */
+    /** Up to this busy share, the limit is the deadline. */
+    private static final double MAX_UNSATURATED_BUSY_SHARE = 0.7;
+
+    /** From this busy share, the limit is that of saturation. */
+    private static final double MIN_SATURATED_BUSY_SHARE = 0.9;
+
+    /** In saturation, the limit is this share of the deadline, less {@link #MEAN_WAIT_MULTIPLE} times the mean wait. */
     private static final double MAX_WAIT_SHARE = 0.8;
 
     private static final int MEAN_WAIT_MULTIPLE = 2;
@@ -49,8 +56,9 @@ final class WorkerAdmission {
      *
      * @param readWaitNanos from the arrival of the request's last byte until now
      * @param cellDelayNanos what the request would wait for the cell's thread
+     * @param busyShare of the worker or of the cell's thread, whichever is higher
      */
-    boolean tryAdmit(long readWaitNanos, long cellDelayNanos, long nowNanos) {
+    boolean tryAdmit(long readWaitNanos, long cellDelayNanos, double busyShare, long nowNanos) {
         double periodNanos = MEAN_PERIOD_DEADLINES * deadlineNanos;
         double elapsedNanos = (double) (nowNanos - lastRequestNanos);
         lastRequestNanos = nowNanos;
@@ -68,8 +76,17 @@ final class WorkerAdmission {
         if (Math.abs(delayNanos - (double) affordableDelayNanos) > 1 + delayNanos / 8) {
             affordableDelayNanos = (long) delayNanos;
         }
-        double limitNanos = slackShare * MAX_WAIT_SHARE * deadlineNanos - MEAN_WAIT_MULTIPLE * meanWaitNanos;
-        boolean isAdmitted = waitNanos <= Math.max(limitNanos, MIN_WAIT_SHARE * deadlineNanos);
+        double saturatedLimitNanos = Math.max(
+                slackShare * MAX_WAIT_SHARE * deadlineNanos - MEAN_WAIT_MULTIPLE * meanWaitNanos,
+                MIN_WAIT_SHARE * deadlineNanos);
+        double saturation = Math.clamp(
+                (busyShare - MAX_UNSATURATED_BUSY_SHARE) / (MIN_SATURATED_BUSY_SHARE - MAX_UNSATURATED_BUSY_SHARE),
+                0,
+                1);
+        // A stall of both threads is in both waits, so their sum is a forecast only in saturation.
+        boolean isAdmitted = (1 - saturation) * (deadlineNanos - (double) Math.max(readWaitNanos, cellDelayNanos))
+                        + saturation * (saturatedLimitNanos - waitNanos)
+                > 0;
         admittedCount += isAdmitted ? 1 : 0;
         return isAdmitted;
     }

@@ -43,14 +43,14 @@ class WorkerAdmissionTest {
     @Test
     void admitsEveryRequestOfAnIdleWorkerThatWakesUpLate() {
         for (int index = 0; index < 1000; index++) {
-            assertThat(admission.tryAdmit(DEADLINE_NANOS / 2, 0, index * DEADLINE_NANOS))
+            assertThat(admission.tryAdmit(DEADLINE_NANOS / 2, 0, 1, index * DEADLINE_NANOS))
                     .isTrue();
         }
     }
 
     @Test
     void refusesWhileTheCellsThreadStalls() {
-        assertThat(admission.tryAdmit(0, DEADLINE_NANOS, 0)).isFalse();
+        assertThat(admission.tryAdmit(0, DEADLINE_NANOS, 0, 0)).isFalse();
         assertThat(admission.getAffordableDelayNanos()).isZero();
     }
 
@@ -66,16 +66,31 @@ class WorkerAdmissionTest {
             }
         }
 
-        assertThat(admission.tryAdmit(DEADLINE_NANOS / 4, 0, nowNanos)).isFalse();
-        assertThat(admission.tryAdmit(DEADLINE_NANOS / 20, 0, nowNanos)).isTrue();
+        assertThat(admission.tryAdmit(DEADLINE_NANOS / 4, 0, 1, nowNanos)).isFalse();
+        assertThat(admission.tryAdmit(DEADLINE_NANOS / 20, 0, 1, nowNanos)).isTrue();
         assertThat(admission.getAffordableDelayNanos()).isZero();
 
         serveRequests(20_000, 0.5, 2000);
 
-        assertThat(admission.tryAdmit(DEADLINE_NANOS / 2, 0, nowNanos)).isTrue();
+        assertThat(admission.tryAdmit(DEADLINE_NANOS / 2, 0, 1, nowNanos)).isTrue();
     }
 
-    /** A refusal takes a quarter of {@code serviceNanos}. The counts cover only this call. */
+    @Test
+    void timeoutsAndWaitsCauseNoRefusalWhileTheThreadsHaveIdleTime() {
+        for (int index = 0; index < 10_000; index++) {
+            nowNanos += 125_000;
+            assertThat(admission.tryAdmit(DEADLINE_NANOS * 3 / 4, DEADLINE_NANOS / 2, 0.6, nowNanos))
+                    .isTrue();
+            admission.recordMiss();
+        }
+
+        assertThat(admission.tryAdmit(DEADLINE_NANOS / 2, 0, 0.8, nowNanos)).isTrue();
+        assertThat(admission.tryAdmit(DEADLINE_NANOS / 2, DEADLINE_NANOS / 2, 0.8, nowNanos))
+                .isFalse();
+        assertThat(admission.tryAdmit(DEADLINE_NANOS / 4, 0, 0.9, nowNanos)).isFalse();
+    }
+
+    /** A refusal takes a quarter of {@code serviceNanos}, and the worker counts as saturated. The counts cover only this call. */
     private void serveRequests(long serviceNanos, double load, int durationMillis) {
         admittedCount = 0;
         refusedCount = 0;
@@ -83,7 +98,7 @@ class WorkerAdmissionTest {
         for (long endNanos = arrivalNanos + durationMillis * 1_000_000L; arrivalNanos < endNanos; ) {
             arrivalNanos += (long) (random.nextExponential() * (double) serviceNanos / load);
             nowNanos = Math.max(nowNanos, arrivalNanos);
-            if (admission.tryAdmit(nowNanos - arrivalNanos, 0, nowNanos)) {
+            if (admission.tryAdmit(nowNanos - arrivalNanos, 0, 1, nowNanos)) {
                 admittedCount++;
                 maxAdmittedWaitNanos = Math.max(maxAdmittedWaitNanos, nowNanos - arrivalNanos);
                 nowNanos += serviceNanos;
