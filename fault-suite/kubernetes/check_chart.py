@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import shutil
 import ssl
 import subprocess
@@ -160,10 +161,14 @@ class ChartCheck:
     def start_haproxy(self) -> subprocess.Popen:
         """Only the names and paths differ from the shipped file. No name resolves yet."""
         (self.secrets / "haproxy.pem").write_text((self.secrets / "tls.crt").read_text() + (self.secrets / "tls.key").read_text())
-        configuration = (CHECKOUT / "deploy/haproxy.cfg").read_text().partition("    server g1")[0]
+        configuration = (CHECKOUT / "deploy/haproxy.cfg").read_text()
         configuration = configuration.replace("/etc/haproxy/saltmarsh.pem", f"{self.secrets}/haproxy.pem")
         configuration = configuration.replace("/etc/saltmarsh/https.pem", f"{self.secrets}/tls.crt")
-        configuration += "".join(f"    server g{index} saltmarsh-gateway-{index}.saltmarsh-gateway.{DOMAIN}:7410\n" for index in range(4))
+        server_lines = "".join(re.findall(r"(?m)^ +server g1.*\n", configuration))
+        configuration = re.sub(r"(?m)^ +server .*\n", "", configuration)
+        for index in range(4):
+            host = f"saltmarsh-gateway-{index}.saltmarsh-gateway.{DOMAIN}"
+            configuration += server_lines.replace("g1.example.net", host).replace("server g1", f"server g{index}")
         (self.directory / "haproxy.cfg").write_text(configuration)
         return start_process(self.directory / "haproxy.log", "haproxy", "-db", "-f", self.directory / "haproxy.cfg")
 
