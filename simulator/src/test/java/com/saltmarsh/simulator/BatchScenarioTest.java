@@ -19,7 +19,10 @@ import com.saltmarsh.simulator.fault.SyntheticMatcher;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,7 +71,7 @@ class BatchScenarioTest {
         List.of("a", "b", "c").forEach(host -> cluster.addNode(Role.BIDDER, host));
         fixture.runForSeconds(2);
         fixture.startTraffic(Duration.ofNanos(100_000));
-        // The cell's slice follows the demand, and a burst joins batches only while that slice is large.
+        // The cell's slice follows the demand.
         runForMillis(2500);
         sources.clear();
     }
@@ -93,18 +96,25 @@ class BatchScenarioTest {
     }
 
     @Test
-    void burstForACampaignWithLittleMoneySpendsTheBiddersSlice() {
+    void burstForACampaignWithLittleMoneyStaysInBatchesAndRefillsDistantRunnersUp() {
         fixture.stopTraffic();
-        cluster.putCampaigns(List.of(SyntheticMatcher.createCampaign(1, 5000 * PRICE, PRICE, PRICE)));
+        cluster.putCampaigns(IntStream.rangeClosed(1, 8)
+                .mapToObj(index -> SyntheticMatcher.createCampaign(index, 2000 * PRICE, PRICE - index, PRICE))
+                .toList());
         runForMillis(300);
         sources.clear();
-        for (int count = 0; count < 200; count++) {
+        for (int count = 0; count < 1800; count++) {
             cluster.sendRequest(
-                    gateway, SyntheticMatcher.createRequest(2, 0, 1, 0), new RecordingCaller(new ArrayList<>()));
+                    gateway,
+                    SyntheticMatcher.createRequest(0b1_1111_1110, 0, 1, 0),
+                    new RecordingCaller(new ArrayList<>()));
             fixture.scheduler.runFor(Duration.ofNanos(100_000));
         }
 
-        assertThat(sources).contains(FundingSource.BIDDER);
+        Set<Integer> refilledIndexes = new HashSet<>();
+        reports.forEach(report -> report.refillRequests().forEach((index, _) -> refilledIndexes.add(index)));
+        assertThat(refilledIndexes).contains(1, 2, 3, 4, 5, 6, 7, 8);
+        assertThat(sources).hasSizeGreaterThan(1700).containsOnly(FundingSource.CELL);
     }
 
     @Test

@@ -21,6 +21,8 @@ import com.saltmarsh.protocol.message.StreamMessage.StreamReady;
 import com.saltmarsh.protocol.message.StreamMessage.StreamSwitch;
 import com.saltmarsh.protocol.message.StreamMessage.StreamSwitched;
 import com.saltmarsh.protocol.message.WitnessMessage.ActiveWitnesses;
+import com.saltmarsh.protocol.model.ByteRange;
+import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.NoBidReason;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.Ranking;
@@ -33,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class ActiveStream {
     /** After a fence, outcomes that arrive within this time keep their offers from being presumed. */
     private static final Duration OUTCOME_TIMEOUT = Duration.ofMillis(100);
+
+    /** Requests wait for the same thread while candidates are listed. */
+    private static final long LISTING_TIMEOUT_NANOS = 1_000_000;
 
     final StreamAssignment assignment;
     final Connection connection;
@@ -125,6 +130,12 @@ final class ActiveStream {
         }
         deadline.finishBatch();
         sendReplies(replies, deadline.getQueueNanos(), deadline.getServiceNanos());
+    }
+
+    /** See {@link Bidder#listCandidates}. */
+    List<Candidate> listCandidates(ByteRange body, int candidateLimit, long epochMillis) {
+        deadline.startUnbatchedRequest(LISTING_TIMEOUT_NANOS);
+        return wallet.listCandidates(body, candidateLimit, epochMillis);
     }
 
     /** Returns the delay until a batch must be answered without the pricer. */

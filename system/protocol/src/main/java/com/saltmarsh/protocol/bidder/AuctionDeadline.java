@@ -53,6 +53,11 @@ final class AuctionDeadline {
         timeoutNanos = newTimeoutNanos;
     }
 
+    /** Starts a match between two batches, which expires {@code newTimeoutNanos} from now. */
+    void startUnbatchedRequest(long newTimeoutNanos) {
+        timeoutNanos = getElapsedNanos() + newTimeoutNanos;
+    }
+
     /** The gateway may not know {@code tmaxMillis}, because it does not parse the request. */
     void applyTmax(int tmaxMillis) {
         if (tmaxMillis > 0) {

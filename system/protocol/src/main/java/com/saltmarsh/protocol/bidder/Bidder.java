@@ -28,6 +28,7 @@ import com.saltmarsh.protocol.message.WitnessMessage.StopCopy;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessProbe;
 import com.saltmarsh.protocol.message.WitnessMessage.WitnessRequest;
 import com.saltmarsh.protocol.model.ByteRange;
+import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.NodeInfo;
 import java.time.Duration;
@@ -246,6 +247,11 @@ public final class Bidder implements ProtocolNode {
     /** Retains and publishes, as its next offer, one that the cell of an embedded bidder has funded itself. */
     public void retainOffer(ByteRange encodedOffer, long timeMillis) {
         Objects.requireNonNull(stream).retainedOffers.addEncodedOffer(encodedOffer, timeMillis);
+    }
+
+    /** Returns up to {@code candidateLimit} candidates for each impression of {@code body}, and makes no offer. */
+    public List<Candidate> listCandidates(ByteRange body, int candidateLimit, long epochMillis) {
+        return stream == null ? List.of() : stream.listCandidates(body, candidateLimit, epochMillis);
     }
 
     private void onAssignment(StreamAssignment assignment) {

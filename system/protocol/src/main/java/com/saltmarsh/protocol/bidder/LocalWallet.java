@@ -7,6 +7,7 @@ import com.saltmarsh.protocol.message.AuctionReply.Offers;
 import com.saltmarsh.protocol.message.AuctionReply.Rejection;
 import com.saltmarsh.protocol.message.AuctionRequest;
 import com.saltmarsh.protocol.message.StreamMessage.StreamUpdate;
+import com.saltmarsh.protocol.model.ByteRange;
 import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NoBidReason;
@@ -103,6 +104,16 @@ final class LocalWallet {
                     deadline::applyTmax);
         }
         return createOffers(ranking, epochMillis);
+    }
+
+    /** See {@link Bidder#listCandidates}. */
+    List<Candidate> listCandidates(ByteRange body, int candidateLimit, long epochMillis) {
+        return ranker
+                .rankRequest(body, List.of(), (_, _) -> true, candidateLimit, epochMillis, _ -> {})
+                .impressions()
+                .stream()
+                .flatMap(impression -> impression.candidates().stream())
+                .toList();
     }
 
     private boolean needsRunnersUp(int campaignIndex, long micros) {

@@ -8,11 +8,13 @@ import com.saltmarsh.protocol.WalletLink;
 import com.saltmarsh.protocol.message.CellMessage.BudgetNotice;
 import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.message.CellMessage.ReportReply;
+import com.saltmarsh.protocol.model.Candidate;
 import com.saltmarsh.protocol.model.Catalog;
 import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.LeaseTerms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a gateway has under one cell lease. A new lease starts with no money and no streams. */
@@ -40,6 +42,7 @@ final class ActiveLease {
     private final SupersededEntries supersededEntries;
     private final ExclusionBarrier exclusionBarrier;
     private final @Nullable EmbeddedBidder embeddedBidder;
+    private final Function<byte[], List<Candidate>> candidateLister = this::listCandidates;
     private CellPhase phase = CellPhase.SERVING;
     /** The wallet's catalog version when the lease began. No bidder gets requests with an older catalog. */
     private long requiredCatalogVersion = Long.MAX_VALUE;
@@ -208,6 +211,12 @@ final class ActiveLease {
         }
     }
 
+    private List<Candidate> listCandidates(byte[] body) {
+        return embeddedBidder == null
+                ? List.of()
+                : embeddedBidder.listCandidates(body, OfferFunder.CANDIDATE_LIMIT_AFTER_REFUSAL, log.getTimeMillis());
+    }
+
     private void onWitnessed(PendingRequest request) {
         pipeline.onWitnessed(request);
     }
@@ -236,6 +245,7 @@ final class ActiveLease {
             // Its offers join this poll's sync, and may need grants.
             delayNanos = pipeline.runTimers();
         }
+        funder.cascadeDetector.prefetchRunnersUp(candidateLister);
         delayNanos = Math.min(
                 delayNanos,
                 witnessTable.bypassLateWitnesses(

@@ -91,6 +91,7 @@ final class BatchPipeline {
                 pipeline.onRequest(requests.getBody(index), requests.getArrivalNanos(index), requests.getCaller(index));
                 continue;
             }
+            funder.cascadeDetector.sampleRequest(requests.getBody(index));
             waitNanos += ageNanos;
             long sequence = batch.addOffer(index, account.entry);
             bidder.retainOffer(requests.getEncodedOffer(index), timeMillis);

@@ -3,6 +3,8 @@ package com.saltmarsh.protocol.cell;
 import com.saltmarsh.protocol.Ticker;
 import com.saltmarsh.protocol.model.Candidate;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a burst of offers for one small campaign, whose runners-up are about to take that demand one after another. Each
@@ -20,6 +22,9 @@ final class CascadeDetector {
     /** Of the others, a cell keeps this times the square of its demand share. A cell within 9% of the mean keeps all. */
     private static final double KEPT_SHARE = 1.2;
 
+    @SuppressWarnings("ArrayRecordComponent") // Samples are never compared.
+    private record Sample(byte[] body, CellAccount winner) {}
+
     private final CellWallet wallet;
     private final CandidateSelector selector;
     private final Ticker ticker;
@@ -27,6 +32,9 @@ final class CascadeDetector {
     private int offerCount;
     private int markedCandidateCount;
     private long markedNanos;
+    private @Nullable Sample sample;
+    /** Running time advances in ticks, so each tick has at most one sample. */
+    private long sampleNanos = -1;
 
     CascadeDetector(CellWallet wallet, CandidateSelector selector, Ticker ticker) {
         this.wallet = wallet;
@@ -44,11 +52,33 @@ final class CascadeDetector {
         offerCount = Math.min(offerCount + 1, BURST_OFFER_COUNT);
     }
 
-    /** Returns whether the latest offers were a burst for {@code account}, which may soon pass to its runners-up. */
-    boolean isBurstEnding(CellAccount account) {
-        return offerCount == BURST_OFFER_COUNT
-                && campaignIndex == account.campaignIndex
-                && account.heldMicros / ENDING_BURST_PRICE_COUNT < account.maxPriceMicros;
+    /** Keeps {@code body}, the request of the offer that was counted last, if that continues a burst which may end soon. */
+    void sampleRequest(byte[] body) {
+        if (offerCount < BURST_OFFER_COUNT || ticker.getRunningNanos() == sampleNanos) {
+            return;
+        }
+        CellAccount winner = wallet.findAccount(campaignIndex);
+        if (winner != null && winner.heldMicros / ENDING_BURST_PRICE_COUNT < winner.maxPriceMicros) {
+            sampleNanos = ticker.getRunningNanos();
+            sample = new Sample(body, winner);
+        }
+    }
+
+    /**
+     * Requests the refills of the sampled request's runners-up, which {@code matcher} lists. An offer lists none while a
+     * slice funds its winner, and two after that, which a large gateway spends before their successors' refills arrive.
+     */
+    void prefetchRunnersUp(Function<byte[], List<Candidate>> matcher) {
+        if (sample == null) {
+            return;
+        }
+        for (Candidate candidate : matcher.apply(sample.body())) {
+            CellAccount runnerUp = selector.findCurrentAccount(candidate);
+            if (runnerUp != null) {
+                wallet.prefetchSlice(runnerUp, sample.winner());
+            }
+        }
+        sample = null;
     }
 
     /** Returns whether the offer with {@code candidates} continues a burst. */

@@ -11,8 +11,10 @@ import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.message.StreamMessage.AuctionBatch;
 import com.saltmarsh.protocol.message.WitnessMessage.CopyRequest;
 import com.saltmarsh.protocol.model.ByteRange;
+import com.saltmarsh.protocol.model.Candidate;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,11 @@ final class EmbeddedBidder {
     void retainOffer(ByteRange encodedOffer, long timeMillis) {
         auctionCount++;
         bidder.retainOffer(encodedOffer, timeMillis);
+    }
+
+    /** See {@link Bidder#listCandidates}. */
+    List<Candidate> listCandidates(byte[] body, int candidateLimit, long epochMillis) {
+        return bidder.listCandidates(ByteRange.wrap(body), candidateLimit, epochMillis);
     }
 
     /** Returns false if {@code message} is not from a witness of this bidder. */

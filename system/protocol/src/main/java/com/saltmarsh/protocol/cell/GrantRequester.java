@@ -76,6 +76,9 @@ final class GrantRequester {
     /** The time before its cutoff at which an offer last had to take its fallback. */
     private long fallbackMarginNanos;
 
+    /** The same while the grants of a burst are late, and 0 otherwise. */
+    private long burstMarginNanos;
+
     GrantRequester(
             long leaseId,
             OfferFunder funder,
@@ -247,7 +250,10 @@ final class GrantRequester {
     }
 
     private long computeFallbackDelayNanos(AwaitedGrant awaited, long nowNanos) {
-        return awaited.request.cutoffNanos - nowNanos - Math.min(fallbackMarginNanos, awaited.getMaxStoreNanos());
+        long marginNanos = Math.max(
+                Math.min(fallbackMarginNanos, awaited.getMaxStoreNanos()),
+                Math.min(burstMarginNanos, awaited.request.getTimeoutNanos() / 2));
+        return awaited.request.cutoffNanos - nowNanos - marginNanos;
     }
 
     private void onTimedOut(AwaitedGrant awaited) {
@@ -334,19 +340,19 @@ final class GrantRequester {
      * Funds each offer whose grant is overdue from the cell's slices, so that a slow wallet does not cost the whole bid.
      * Returns the delay until the next offer is due.
      *
-     * <p>An offer keeps time to store a runner-up's receipt, within a quarter of the request's timeout.
+     * <p>An offer keeps time to store a runner-up's receipt, within a quarter of the request's timeout, or within half
+     * while the grants of a burst are late. See journal/cascades.md.
      */
     long fundOverdueOffers(long nowNanos, long averageStoreNanos, Consumer<PendingRequest> continuation) {
-        // A runner-up's receipt waits for up to two syncs. If a burst's grants are late, a slow sync would time out
-        // many
-        // requests at once. While they are not, the earlier fallback would only discard grants that are about to
-        // arrive.
-        // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
+        // If a burst's grants are late, a slow sync would time out many requests at once.
+        // While they are not, the earlier fallback would only discard grants that are about to arrive.
         boolean isBurstLate = hasGrantBurst()
                 && (!isRoundTripShort() || matcher.getOldestWaitNanos(nowNanos) >= deadlineNanos * SLOW_ANSWER_SHARE);
-        fallbackMarginNanos = Math.max(
-                Math.max((isBurstLate ? 3 : 2) * averageStoreNanos, deadlineNanos - LONG_DEADLINE_NANOS),
-                deadlineNanos / 20);
+        burstMarginNanos = isBurstLate ? 3 * averageStoreNanos : 0;
+        // A runner-up's receipt waits for up to two syncs.
+        // The lower bound covers this timer's own delay, which on a fast disk exceeds the time of a sync.
+        fallbackMarginNanos =
+                Math.max(Math.max(2 * averageStoreNanos, deadlineNanos - LONG_DEADLINE_NANOS), deadlineNanos / 20);
         for (; !fallbackQueue.isEmpty(); fallbackQueue.remove()) {
             AwaitedGrant awaited = fallbackQueue.element();
             PendingOffer pending = awaited.pending;

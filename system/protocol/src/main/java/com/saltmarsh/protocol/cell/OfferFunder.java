@@ -13,17 +13,17 @@ import org.jspecify.annotations.Nullable;
 final class OfferFunder {
     private static final int CANDIDATE_LIMIT = 3;
     /** The list must reach the campaigns that will win when the next refills arrive. */
-    private static final int CANDIDATE_LIMIT_AFTER_REFUSAL = 32;
+    static final int CANDIDATE_LIMIT_AFTER_REFUSAL = 32;
 
     private static final long REFUSAL_WINDOW_NANOS = 200_000_000;
     final CandidateSuspender suspender;
+    final CascadeDetector cascadeDetector;
 
     private final CellWallet wallet;
     private final CandidateSelector selector;
     private final UnusedGrants unusedGrants;
     private final SpendReporter reporter;
     private final Ticker ticker;
-    private final CascadeDetector cascadeDetector;
     private long refusalWindowEndNanos;
 
     OfferFunder(
@@ -76,9 +76,7 @@ final class OfferFunder {
         if (account == null
                 || account.revision != revision
                 || priceMicros > Math.min(account.maxPriceMicros, account.heldMicros - account.reservedMicros)
-                || account.unusedGrantMicros > 0
-                // Only offers that spend the bidder's slice make the workers list the runners-up in time.
-                || cascadeDetector.isBurstEnding(account)) {
+                || account.unusedGrantMicros > 0) {
             return null;
         }
         cascadeDetector.countOffer(campaignIndex);

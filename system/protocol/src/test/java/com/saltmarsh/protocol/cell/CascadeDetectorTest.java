@@ -40,4 +40,33 @@ class CascadeDetectorTest extends CellFixture {
 
         assertThat(wallet.takeReturns()).hasToString(expectedReturns);
     }
+
+    @ParameterizedTest
+    @CsvSource({"4, 1000, 0", "50, 1000, 1", "50, 8192, 0"})
+    void burstThatMayEndRequestsRefillsOfItsRunnersUpOnceATick(
+            int offerCount, long heldPriceCount, int expectedMatchCount) {
+        CellAccount winner = wallet.getAccount(WINNER);
+        CellAccount runnerUp = wallet.getAccount(RUNNER_UP);
+        winner.limitMicros = heldPriceCount * PRICE;
+        wallet.creditAccount(winner, winner.limitMicros);
+        runnerUp.limitMicros = 256 * PRICE;
+        wallet.creditAccount(runnerUp, runnerUp.limitMicros);
+        winner.addDemand(ticker.getRunningNanos(), 300 * PRICE);
+        wallet.takeRefillRequests(new Amounts());
+        var detector = new CascadeDetector(wallet, selector, ticker);
+        List<byte[]> matchedBodies = new ArrayList<>();
+
+        for (int count = 0; count < offerCount; count++) {
+            detector.countOffer(WINNER);
+            detector.sampleRequest(new byte[0]);
+            detector.prefetchRunnersUp(body -> {
+                matchedBodies.add(body);
+                return List.of(new Candidate(RUNNER_UP, runnerUp.revision, 0, PRICE, ""));
+            });
+        }
+
+        assertThat(matchedBodies).hasSize(expectedMatchCount);
+        assertThat(wallet.takeRefillRequests(new Amounts()))
+                .hasToString(expectedMatchCount == 0 ? "[]" : "[%d=%d]".formatted(RUNNER_UP, (900 - 256) * PRICE));
+    }
 }

@@ -44,6 +44,21 @@ class GrantTimingTest extends CellFixture {
         assertThat(offers).allMatch(pending -> pending.needsFunding() != isFunded);
     }
 
+    @ParameterizedTest
+    @CsvSource({"8, 3900, false", "8, 4100, true", "7, 6400, false", "7, 6600, true"})
+    void slowDiskGetsHalfOfTheTimeoutOnlyInALateBurst(int offerCount, long waitMicros, boolean isFunded) {
+        wallet.creditAccount(wallet.getAccount(RUNNER_UP), 100 * PRICE);
+        List<PendingOffer> offers = new ArrayList<>();
+        for (int count = 0; count < offerCount; count++) {
+            offers.add(requestGrant(0));
+        }
+        advanceMicros(waitMicros);
+
+        grants.fundOverdueOffers(clock.getNanos(), /* averageStoreNanos= */ 2_000_000, _ -> {});
+
+        assertThat(offers).allMatch(pending -> pending.needsFunding() != isFunded);
+    }
+
     @Test
     void sendsNoEarlyBatchWhileRoundTripsVary() {
         for (int count = 0; count < 64; count++) {
