@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosure;
 import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotExecutorImpl;
 import com.google.protobuf.Message;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -26,6 +27,8 @@ final class CorrectedNode extends NodeImpl {
     private static final Field BALLOT_BOX = findField(NodeImpl.class, "ballotBox");
     private static final Field CHANGE_CONTEXT = findField(NodeImpl.class, "confCtx");
     private static final Field CHANGE_STAGE = findField(CHANGE_CONTEXT.getType(), "stage");
+    private static final Field SNAPSHOT_EXECUTOR = findField(NodeImpl.class, "snapshotExecutor");
+    private static final Field SNAPSHOT_LOG_MANAGER = findField(SnapshotExecutorImpl.class, "logManager");
     private static final Field COMMITTED_INDEX = findField(BallotBox.class, "lastCommittedIndex");
 
     CorrectedNode(String groupId, PeerId serverId) {
@@ -149,6 +152,15 @@ final class CorrectedNode extends NodeImpl {
 
     LogManager getLogManager() {
         return (LogManager) readField(LOG_MANAGER);
+    }
+
+    /** Replaces the log that is told of each snapshot. */
+    void setSnapshotLogManager(LogManager log) {
+        try {
+            SNAPSHOT_LOG_MANAGER.set(readField(SNAPSHOT_EXECUTOR), log);
+        } catch (IllegalAccessException exception) {
+            throw new LinkageError("cannot write field=" + SNAPSHOT_LOG_MANAGER, exception);
+        }
     }
 
     private ConfigurationEntry getConfiguration() {

@@ -18,6 +18,7 @@ import com.saltmarsh.security.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -37,8 +38,9 @@ final class JRaftNode {
     }
 
     private final CorrectedNode node;
+    private final LogRetainer logRetainer;
 
-    /** Opens the log and restores the last snapshot, which blocks until the state machine has accepted it. */
+    /** Opens the log and restores the last snapshot, which blocks until it is queued for the state machine. */
     JRaftNode(RaftConfig config, List<String> initialMembers, NodeOptions options) throws IOException {
         Path directory = PrivateFiles.createDirectory(config.dataDirectory().resolve(DIRECTORY_NAME));
         options.setLogUri(Files.createDirectories(directory.resolve("log")).toString());
@@ -57,6 +59,8 @@ final class JRaftNode {
             throw new IOException("cannot open the Raft storage in directory=%s; the preceding log lines name the cause"
                     .formatted(directory));
         }
+        logRetainer = new LogRetainer(node.getLogManager(), Duration.ofSeconds(config.snapshotIntervalSeconds()));
+        node.setSnapshotLogManager(logRetainer.createProxy());
     }
 
     /** The measurements behind these values are in {@code journal/raft-library.md}. */
@@ -126,6 +130,12 @@ final class JRaftNode {
         var result = new CompletableFuture<Void>();
         node.snapshot(status -> completeFuture(result, status));
         return result;
+    }
+
+    /** Like {@link #writeSnapshot}, but the log keeps as many entries as with periodic snapshots alone. */
+    CompletableFuture<Void> writeIntermediateSnapshot() {
+        logRetainer.setRetaining(true);
+        return writeSnapshot().whenComplete((_, _) -> logRetainer.setRetaining(false));
     }
 
     /** Does not block. */

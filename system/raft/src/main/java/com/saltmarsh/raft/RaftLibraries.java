@@ -17,6 +17,12 @@ public final class RaftLibraries {
 
     private static final int MAX_WRITE_BUFFER_COUNT = 4;
 
+    /**
+     * RocksDB keeps its write-ahead log until every column family is flushed, and that of the configurations never fills a
+     * buffer. A start reads the whole log twice, and JRaft's default limit is 1 GiB.
+     */
+    static final long MAX_WRITE_AHEAD_LOG_BYTES = 2 * WRITE_BUFFER_BYTES;
+
     private static boolean isLoaded;
 
     private RaftLibraries() {}
@@ -51,6 +57,9 @@ public final class RaftLibraries {
                         .setWriteBufferSize(WRITE_BUFFER_BYTES)
                         .setMaxWriteBufferNumber(MAX_WRITE_BUFFER_COUNT)
                         .setMinWriteBufferNumberToMerge(1));
+        StorageOptionsFactory.registerRocksDBOptions(
+                RocksDBLogStorage.class,
+                StorageOptionsFactory.getDefaultRocksDBOptions().setMaxTotalWalSize(MAX_WRITE_AHEAD_LOG_BYTES));
         ProtobufMsgFactory.load();
         isLoaded = true;
     }

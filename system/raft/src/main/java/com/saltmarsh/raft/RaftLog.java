@@ -20,6 +20,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ public final class RaftLog implements AutoCloseable {
             Thread.ofPlatform().name("raft-worker-", 0).daemon().factory());
     private final Thread probeThread =
             Thread.ofPlatform().name("raft-probe").daemon().unstarted(this::runProbeLoop);
+    private final StateMachineAdapter<?, ?> adapter;
     private final Replica replica;
     private final AttachedFileCopier fileCopier;
     private final AtomicBoolean isReplacingSnapshot = new AtomicBoolean();
@@ -94,8 +96,9 @@ public final class RaftLog implements AutoCloseable {
         this.stateMachine = stateMachine;
         this.executor = executor;
         this.failureHandler = failureHandler;
-        var adapter = new StateMachineAdapter<>(
-                stateMachine, executor, blockingExecutor, new LeadershipListener(), eventLogger);
+        var snapshotTrigger = new SnapshotTrigger(this::writeIntermediateSnapshot, System::nanoTime);
+        this.adapter = new StateMachineAdapter<>(
+                stateMachine, executor, blockingExecutor, new LeadershipListener(), snapshotTrigger, eventLogger);
         this.fileCopier = new AttachedFileCopier(config, transport, stateMachine, this::getClusterId, this::listPeers);
         this.replica = new Replica(
                 config, transport, adapter, fileCopier, this::replaceSnapshot, blockingExecutor, eventLogger);
@@ -104,6 +107,7 @@ public final class RaftLog implements AutoCloseable {
     /** Opens the storage and the Raft port. The replica joins its group in the background. */
     public void start(Address bindAddress) throws IOException {
         replica.openStorage();
+        adapter.finishStart();
         transport.listen(bindAddress, new ServerIdentity(config.name(), config.address()), this::handleRequest);
         probeThread.start();
     }
@@ -376,6 +380,11 @@ public final class RaftLog implements AutoCloseable {
                     .thenComposeAsync(_ -> replica.awaitNode().writeSnapshot(), blockingExecutor)
                     .whenComplete((_, _) -> isReplacingSnapshot.set(false));
         }
+    }
+
+    private CompletableFuture<Void> writeIntermediateSnapshot() {
+        return CompletableFuture.supplyAsync(() -> replica.awaitNode().writeIntermediateSnapshot(), blockingExecutor)
+                .thenCompose(Function.identity());
     }
 
     private static void repeatUntilDone(CompletableFuture<?> result, Runnable attempt) {

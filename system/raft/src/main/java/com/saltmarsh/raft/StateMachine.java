@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * The application behind a {@link RaftLog}. The two decode methods run on a Raft thread and must not touch the
+ * The application behind a {@link RaftLog}. The two decode methods may run on a Raft thread and must not touch the
  * state. All other methods run in log order on the log's executor. An exception from any method stops the replica.
  *
  * @param <E> a decoded log entry

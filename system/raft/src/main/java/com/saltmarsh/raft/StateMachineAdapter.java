@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.saltmarsh.os.BackgroundPriority;
 import com.saltmarsh.wire.WireWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -49,10 +50,12 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
     private final Executor executor;
     private final Executor blockingExecutor;
     private final Listener listener;
+    private final SnapshotTrigger snapshotTrigger;
     private final Logger logger;
     private final Semaphore callbackPermits = new Semaphore(MAX_QUEUED_CALLBACKS);
     private EntrySequence sequence = new EntrySequence();
     private boolean isLeading;
+    private volatile boolean isStarting = true;
     /** Confined to the executor. */
     private boolean hasFailed;
 
@@ -61,11 +64,13 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
             Executor executor,
             Executor blockingExecutor,
             Listener listener,
+            SnapshotTrigger snapshotTrigger,
             Logger logger) {
         this.stateMachine = stateMachine;
         this.executor = executor;
         this.blockingExecutor = blockingExecutor;
         this.listener = listener;
+        this.snapshotTrigger = snapshotTrigger;
         this.logger = logger;
     }
 
@@ -80,6 +85,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
                 if (data != null && data.length > 0) {
                     E entry = stateMachine.decodeEntry(data);
                     queueCallback(() -> stateMachine.applyEntry(index, term, entry));
+                    snapshotTrigger.recordEntry(data.length);
                 }
             } catch (RuntimeException exception) {
                 // JRaft would only log an exception that leaves this method, and keep the replica running.
@@ -99,6 +105,7 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
     @Override
     public void onSnapshotSave(SnapshotWriter writer, Closure done) {
         EntrySequence capturedSequence = sequence.copy();
+        snapshotTrigger.recordSnapshot();
         queueCallback(() -> {
             Consumer<WireWriter> view = stateMachine.captureSnapshot();
             blockingExecutor.execute(() -> {
@@ -128,22 +135,48 @@ final class StateMachineAdapter<E, S> implements com.alipay.sofa.jraft.StateMach
     @Override
     public boolean onSnapshotLoad(SnapshotReader reader) {
         try {
-            S snapshot = SnapshotFiles.readSnapshot(
-                    Path.of(reader.getPath()), reader.load(), reader.listFiles(), (header, input) -> {
-                        sequence = header.sequence();
-                        return stateMachine.decodeSnapshot(input);
-                    });
             stateMachine.restoreAttachedFiles(reader.listFiles().stream()
                     .filter(name -> !name.equals(SnapshotFiles.STATE_FILE))
                     .map(name -> Path.of(reader.getPath(), name))
                     .toList());
-            listener.handleSnapshotRestore();
-            queueCallback(() -> stateMachine.restoreSnapshot(snapshot));
+            var header = new CompletableFuture<SnapshotFiles.Header>();
+            if (isStarting) {
+                // The executor is idle, so it decodes the snapshot while the replicas connect and elect a leader.
+                queueCallback(() -> stateMachine.restoreSnapshot(readSnapshot(reader, header)));
+            } else {
+                S snapshot = readSnapshot(reader, header);
+                listener.handleSnapshotRestore();
+                queueCallback(() -> stateMachine.restoreSnapshot(snapshot));
+            }
+            sequence = header.join().sequence();
+            snapshotTrigger.recordSnapshot();
             return true;
-        } catch (IOException | RuntimeException exception) {
+        } catch (RuntimeException exception) {
             listener.handleFailure(exception);
             return false;
         }
+    }
+
+    /** Completes {@code header} before the decoding. The file is then open and verified, and JRaft may delete it. */
+    private S readSnapshot(SnapshotReader reader, CompletableFuture<SnapshotFiles.Header> header) {
+        try {
+            return SnapshotFiles.readSnapshot(
+                    Path.of(reader.getPath()), reader.load(), reader.listFiles(), (verifiedHeader, input) -> {
+                        header.complete(verifiedHeader);
+                        return stateMachine.decodeSnapshot(input);
+                    });
+        } catch (IOException exception) {
+            header.completeExceptionally(exception);
+            throw new UncheckedIOException(exception.getMessage(), exception);
+        } catch (RuntimeException | Error failure) {
+            header.completeExceptionally(failure);
+            throw failure;
+        }
+    }
+
+    /** Called once the stored snapshot, if any, is queued. Later ones must not occupy the executor, which then serves requests. */
+    void finishStart() {
+        isStarting = false;
     }
 
     @Override
