@@ -54,6 +54,11 @@ public final class WalletConnection implements Connection, ConnectionListener {
 
         void onMessage(WalletConnection connection, Message message);
 
+        /** Called on the socket's event loop instead, so it can overtake earlier messages. Returns whether {@code message} is handled. */
+        default boolean tryHandleAtOnce(WalletConnection connection, Message message) {
+            return false;
+        }
+
         /** Called exactly once, also for a connection that never connected. */
         void onClosed(WalletConnection connection);
     }
@@ -133,6 +138,9 @@ public final class WalletConnection implements Connection, ConnectionListener {
         pingTimer.onMessageReceived();
         if (message instanceof Message.PingInterval(int checkCount)) {
             pingTimer.raiseInterval(checkCount);
+            return;
+        }
+        if (handler.tryHandleAtOnce(this, message)) {
             return;
         }
         if (queuedMessageCount.incrementAndGet() > MAX_QUEUED_MESSAGES) {

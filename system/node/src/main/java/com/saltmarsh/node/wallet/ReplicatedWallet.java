@@ -20,6 +20,7 @@ import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.ledger.LedgerView;
+import com.saltmarsh.protocol.message.DelegateMessage;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.NodeInfo;
 import com.saltmarsh.protocol.model.TokenTable;
@@ -369,6 +370,17 @@ final class ReplicatedWallet implements WalletAccess {
             if (!(message instanceof Message.CatalogRequest) || log.isLeading() || lastQuorumMillis.get() > 0) {
                 replica.onMessage(connection, message);
             }
+        }
+
+        @Override
+        public boolean tryHandleAtOnce(WalletConnection connection, Message message) {
+            if (!(message instanceof DelegateMessage.DelegatedBatch batch)) {
+                return false;
+            }
+            metrics.countMessage(message);
+            replica.onDelegatedBatch(connection, batch);
+            driver.execute(() -> {}); // The poll after any task sends the report to the leader.
+            return true;
         }
 
         @Override

@@ -13,10 +13,10 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The metrics whose names start with {@code saltmarsh_wallet_}. A scrape never waits for the wallet's event loop. */
 final class WalletMetrics {
@@ -35,7 +35,7 @@ final class WalletMetrics {
     private final PrometheusRegistry registry;
     private final RaftLog log;
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    private final Map<Class<?>, CounterDataPoint> messagesByType = new HashMap<>();
+    private final Map<Class<?>, CounterDataPoint> messagesByType = new ConcurrentHashMap<>();
     private final Counter messages;
     private final Counter loopCpuSeconds;
     private final Gauge hasLeader;

@@ -24,7 +24,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Answers grant requests on a follower, from a share that the leader has reserved. It reads no ledger. */
+/**
+ * Answers grant requests on a follower, from a share that the leader has reserved. It reads no ledger, and is thread-safe, so
+ * that a request need not wait for the ledger's thread.
+ */
 final class GrantDelegate {
     /** Reports and forwarded requests share one packet in this interval. */
     private static final long REPORT_INTERVAL_NANOS = 500_000;
@@ -54,7 +57,7 @@ final class GrantDelegate {
     }
 
     /** Returns false if {@code message} is for the rest of the replica. {@code ownTerm} is the term that this replica leads, or 0. */
-    boolean tryAcceptMessage(Connection connection, Message message, long ownTerm) {
+    synchronized boolean tryAcceptMessage(Connection connection, Message message, long ownTerm) {
         switch (message) {
             case Message.LeaderAnnouncement announcement -> {
                 if (link.tryFollow(connection, announcement)) {
@@ -69,11 +72,7 @@ final class GrantDelegate {
                     applyUpdate(update);
                 }
             }
-            case DelegatedBatch(long id, GrantBatch batch) -> {
-                if (id == delegationId) {
-                    answerBatch(connection, batch);
-                }
-            }
+            case DelegatedBatch batch -> onDelegatedBatch(connection, batch);
             case Message.ReplicaList _, Message.TokenList _, Message.OutageNotice _ -> {}
             default -> {
                 if (message instanceof Message.ReplicaProbe probe
@@ -86,6 +85,12 @@ final class GrantDelegate {
             }
         }
         return true;
+    }
+
+    synchronized void onDelegatedBatch(Connection gateway, DelegatedBatch delegated) {
+        if (delegated.delegationId() == delegationId) {
+            answerBatch(gateway, delegated.batch());
+        }
     }
 
     private void startDelegation(long id) {
@@ -148,7 +153,7 @@ final class GrantDelegate {
     }
 
     /** Only the end of the delegation frees the grants that a gateway's connection has lost. */
-    void onClosed(Connection connection) {
+    synchronized void onClosed(Connection connection) {
         Connection leader = link.getLeader();
         if (leader != null && (link.isLeader(connection) || grantedGateways.contains(connection))) {
             leader.close();
@@ -160,7 +165,7 @@ final class GrantDelegate {
     }
 
     /** Returns the delay until the next report is due. */
-    long sendReportIfDue() {
+    synchronized long sendReportIfDue() {
         if (delegationId == 0) {
             return Long.MAX_VALUE;
         }

@@ -14,6 +14,7 @@ import com.saltmarsh.protocol.ledger.Ledger;
 import com.saltmarsh.protocol.ledger.LedgerSnapshot;
 import com.saltmarsh.protocol.message.CellMessage.SampleReply;
 import com.saltmarsh.protocol.message.CellMessage.SampleRequest;
+import com.saltmarsh.protocol.message.DelegateMessage;
 import com.saltmarsh.protocol.message.Message;
 import com.saltmarsh.protocol.model.LedgerTime;
 import com.saltmarsh.protocol.model.NodeInfo;
@@ -199,6 +200,11 @@ public final class WalletReplica implements ProtocolNode {
         } else if (leader != null) {
             leader.onMessage(connection, message);
         }
+    }
+
+    /** Like {@link #onMessage}, but for any thread. It must precede the connection's {@link #onClosed}, and a poll must follow. */
+    public void onDelegatedBatch(Connection connection, DelegateMessage.DelegatedBatch batch) {
+        delegate.onDelegatedBatch(connection, batch);
     }
 
     @Override
