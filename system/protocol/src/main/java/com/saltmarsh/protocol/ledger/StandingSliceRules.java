@@ -9,11 +9,17 @@ import java.util.BitSet;
  * bids: the leader reserves a deposit as it does a refill, so what a pool pays was promised to nobody else.
  */
 final class StandingSliceRules {
+    /** The accounts of this many campaigns fit the first-level cache. */
+    private static final int ADOPTION_BLOCK_SIZE = 256;
+
     private final CampaignTable campaigns;
     private final Accounts accounts;
     private final StandingSlices standing;
     private final LeaseTable leases;
     private final Escrow escrow;
+    private final long[] blockSlices = new long[ADOPTION_BLOCK_SIZE];
+    private final long[] blockPools = new long[ADOPTION_BLOCK_SIZE];
+    private final long[] blockPayments = new long[ADOPTION_BLOCK_SIZE];
 
     StandingSliceRules(CampaignTable campaigns, LeaseTable leases, Escrow escrow) {
         this.campaigns = campaigns;
@@ -60,15 +66,22 @@ final class StandingSliceRules {
         int firstIndex = lease.getAdoptedCount();
         int endIndex = lease.getAdoptionEnd(adoptableCount, campaigns.size());
         var slices = new WireWriter(4 * (endIndex - firstIndex));
-        for (int campaignIndex = firstIndex; campaignIndex < endIndex; campaignIndex++) {
-            long sliceMicros = standing.getSliceMicros(campaignIndex);
-            boolean isPaid = standing.getPoolMicros(campaignIndex) >= sliceMicros;
-            if (isPaid) {
-                accounts.leaseFromPool(campaignIndex, sliceMicros);
-            }
+        for (int blockIndex = firstIndex; blockIndex < endIndex; blockIndex += ADOPTION_BLOCK_SIZE) {
+            adoptBlock(lease, blockIndex, Math.min(ADOPTION_BLOCK_SIZE, endIndex - blockIndex), slices);
+        }
+        return new StandingCredits(renewals.toByteArray(), firstIndex, slices.toByteArray());
+    }
+
+    /** A fleet's start adopts leases times campaigns, so the columns are read and written a block at a time. */
+    private void adoptBlock(CellLease lease, int firstIndex, int count, WireWriter slices) {
+        standing.readSlicesAndPools(firstIndex, blockSlices, blockPools, count);
+        for (int position = 0; position < count; position++) {
+            long sliceMicros = blockSlices[position];
+            boolean isPaid = blockPools[position] >= sliceMicros;
+            blockPayments[position] = isPaid ? sliceMicros : 0;
             lease.holdings.adoptNextSlice(standing, sliceMicros, isPaid);
             StandingCredits.writeSlice(slices, sliceMicros, isPaid);
         }
-        return new StandingCredits(renewals.toByteArray(), firstIndex, slices.toByteArray());
+        accounts.leaseFromPools(firstIndex, blockPayments, count);
     }
 }

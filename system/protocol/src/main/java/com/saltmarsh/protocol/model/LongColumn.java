@@ -69,13 +69,26 @@ public final class LongColumn implements Writable {
         return value;
     }
 
-    /** Moves {@code amount} between two values of one page, such as two fields of a record whose size is a power of two. */
-    public void transfer(int fromIndex, int toIndex, long amount) {
-        long[] page = getOwnedPage(fromIndex >> pageShift);
-        int fromOffset = fromIndex & (pageSize - 1);
-        int toOffset = fromOffset + toIndex - fromIndex;
-        page[fromOffset] = Math.subtractExact(page[fromOffset], amount);
-        page[toOffset] = Math.addExact(page[toOffset], amount);
+    /** Sets {@code output[i]} to the value at {@code firstIndex + i * stride}, for each {@code i} below {@code count}. */
+    public void getStrided(int firstIndex, int stride, long[] output, int count) {
+        for (int position = 0; position < count; ) {
+            int index = firstIndex + position * stride;
+            long[] page = index >> pageShift < pages.length ? pages[index >> pageShift] : ZERO_PAGE;
+            for (int offset = index & (pageSize - 1); offset < pageSize && position < count; offset += stride) {
+                output[position++] = page[offset];
+            }
+        }
+    }
+
+    /** Adds {@code sign * amounts[i]} to the value at {@code firstIndex + i * stride}, for each {@code i} below {@code count}. */
+    public void addStrided(int firstIndex, int stride, int sign, long[] amounts, int count) {
+        for (int position = 0; position < count; ) {
+            int index = firstIndex + position * stride;
+            long[] page = getOwnedPage(index >> pageShift);
+            for (int offset = index & (pageSize - 1); offset < pageSize && position < count; offset += stride) {
+                page[offset] = Math.addExact(page[offset], sign * amounts[position++]);
+            }
+        }
     }
 
     private long[] getOwnedPage(int pageIndex) {
