@@ -28,6 +28,17 @@ class NodeNameTest {
         assertThat(wallet.replica.getLedger().getNodes()).containsExactly(terms.gateway());
     }
 
+    /** The incarnation matches if the gateway's process has taken another lease while the removal was delayed. */
+    @Test
+    void refusesRemovalOfGatewayWithLease() {
+        assertThat(wallet.applyCommand(
+                        new RemoveNode("shared", false, terms.gateway().incarnation())))
+                .isInstanceOfSatisfying(
+                        CommandResult.Refused.class,
+                        refused -> assertThat(refused.detail()).contains("still has a lease"));
+        assertThat(wallet.replica.getLedger().getNodes()).containsExactly(terms.gateway());
+    }
+
     @Test
     void refusesGatewayUntilReplicaThatTookItsNameInEarlierReleaseIsRemoved() {
         wallet.replica.applyCommand(wallet.replica.getLedger().getAppliedIndex() + 1, 1, 2, REGISTRATION);

@@ -148,6 +148,27 @@ class StandingSliceTest {
                 .isEmpty();
     }
 
+    @Test
+    void poolTakesNoMoneyThatLostGrantsMayHaveSpent() {
+        long budgetMicros = 80 * PRICE;
+        wallet.setBudget(budgetMicros);
+        Gateway granted = wallet.openLease("granted", GrantMode.MEMORY);
+        LedgerStream grantedStream = granted.openStream("other-bidder");
+        wallet.startTerm();
+        granted.sendSwitchReport(List.of());
+        runReview();
+        runReview();
+        int lostGrantCount = granted.requestGrants(grantedStream, 80).size();
+        assertThat(lostGrantCount).isPositive();
+
+        wallet.startTerm();
+        first.sendHello();
+        sendReport(first, createReport(first, List.of()));
+
+        assertThat(first.lease.getAdoptedCount()).isOne();
+        assertThat(getAccounts().getAvailableMicros(0)).isGreaterThanOrEqualTo(lostGrantCount * PRICE);
+    }
+
     /** The prototype recalled such money until the request timed out. See journal/standing-slices.md. */
     @Test
     void sliceThatIsSpentButUnreportedIsNotRecalled() {

@@ -46,6 +46,22 @@ class OfferFunderTest extends CellFixture {
     }
 
     @Test
+    void usesNoGrantThatArrivesAfterTheReportOfItsOffer() {
+        PendingOffer first = receiveOffer();
+        funder.voidOffer(first);
+        assertThat(first.offerStream
+                        .unreported
+                        .takeRange(false, false, clock.getNanos())
+                        .toSequence())
+                .isOne();
+
+        receiveGrant(first, WINNER);
+
+        assertThat(receiveOffer().funding).isNull();
+        assertThat(unusedGrants.cancelGrants()).isEmpty();
+    }
+
+    @Test
     void usesNoGrantAfterItsCancellation() {
         PendingOffer first = receiveOffer();
         funder.voidOffer(first);
