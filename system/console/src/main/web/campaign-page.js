@@ -39,7 +39,7 @@ const HEADER_PATHS = ["id", "name", "advertiser_id", "status"];
 async function fetchFigures(id, signal) {
   const [campaign, report, page] = await Promise.all([
     fetchCampaign(id, signal),
-    /** @type {Promise<SpendReport>} */ (fetchJson(`${getCampaignPath(id)}/spend?allow_stale=true`, { signal })),
+    /** @type {Promise<SpendReport>} */ (fetchJson(`${getCampaignPath(id)}/spend?allow_stale=local`, { signal })),
     /** @type {Promise<CampaignPage>} */ (
       fetchJson(`campaigns${formatQuery({ campaign_id: id, view: "summary" })}`, { signal })
     ),

@@ -34,7 +34,7 @@ final class SpendEndpoints {
     /** The values of {@code allow_stale}. */
     private enum AllowStale {
         FALSE,
-        /** Allows stale figures only behind a read barrier, so that they never decrease. */
+        /** Allows stale figures only behind a read barrier and outside a restore, so that they never decrease. */
         TRUE,
         /** Also allows this replica's own figures without a quorum. */
         LOCAL
@@ -145,6 +145,18 @@ final class SpendEndpoints {
     }
 
     private Barrier awaitBarrier(AllowStale allowStale) {
+        Barrier barrier = requestBarrier(allowStale);
+        if (allowStale == AllowStale.TRUE
+                && ledgerClient.readLocalLedger(
+                        ledger -> ledger.getPendingRestore().isPending())) {
+            throw new HttpProblem(
+                    503,
+                    "a restore is pending, so the ledger has only the backup's spend; run 'saltmarsh wallet finish-restore', or set allow_stale=local");
+        }
+        return barrier;
+    }
+
+    private Barrier requestBarrier(AllowStale allowStale) {
         long startMillis = clock.getEpochMillis();
         try {
             return new Barrier(startMillis, reportAges.findOverdueLeases(BARRIER_TIMEOUT), null);

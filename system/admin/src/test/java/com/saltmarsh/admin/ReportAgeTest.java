@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReportAgeTest extends AdminApiFixture {
     private static final long SKEW_MILLIS = 6_000;
     private static final String REPORT_PATH = "/v1/campaigns/sale/spend";
+    private String allowStale = "true";
 
     @BeforeEach
     void openCell() {
@@ -81,6 +82,8 @@ class ReportAgeTest extends AdminApiFixture {
         wallet.restoreSnapshot(PendingRestore.prepareSnapshot(backup, backupMillis + skewMillis, 1));
         wallet.advanceClock(1_000);
 
+        admin.sendGet(REPORT_PATH + "?allow_stale=true").expectStatus(503);
+        allowStale = "local";
         assertStale();
         assertThat(getStaleAsOfMillis()).isLessThanOrEqualTo(backupMillis);
     }
@@ -92,7 +95,7 @@ class ReportAgeTest extends AdminApiFixture {
         for (int reportCount = 0; reportCount < 3; reportCount++) {
             applyReport(SKEW_MILLIS);
             // The request takes a sample.
-            admin.sendGet(REPORT_PATH + "?allow_stale=true").expectStatus(200);
+            admin.sendGet(REPORT_PATH + "?allow_stale=" + allowStale).expectStatus(200);
         }
         long lastReportMillis = wallet.epochMillis;
         wallet.advanceClock(SKEW_MILLIS);
@@ -131,7 +134,7 @@ class ReportAgeTest extends AdminApiFixture {
     }
 
     private long getStaleAsOfMillis() {
-        return Instant.parse(admin.getJson(REPORT_PATH + "?allow_stale=true")
+        return Instant.parse(admin.getJson(REPORT_PATH + "?allow_stale=" + allowStale)
                         .required("as_of")
                         .asText())
                 .toEpochMilli();
@@ -145,7 +148,7 @@ class ReportAgeTest extends AdminApiFixture {
     private void assertStale() {
         assertRefused();
         assertThat(admin.sendGet("/v1/spend").getBody()).isEqualTo("{\"campaign_id\":\"sale\",\"stale\":true}\n");
-        assertThat(admin.getJson(REPORT_PATH + "?allow_stale=true")
+        assertThat(admin.getJson(REPORT_PATH + "?allow_stale=" + allowStale)
                         .required("stale")
                         .asBoolean())
                 .isTrue();

@@ -10,6 +10,7 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +41,22 @@ class RestoreChangesTest extends RestoreFixture {
     void takeBackup() throws Exception {
         publishMembership();
         backupBytes = createBackup();
+    }
+
+    @Test
+    void reportsTheBackupsSpendOnlyAsLocalFigures() throws Exception {
+        sendBid(gateway, 0);
+
+        restartFromBackup(backupBytes);
+
+        for (String path : List.of(SALE + "/spend", "/v1/spend")) {
+            admin.sendRequest("GET", path + "?allow_stale=true", "").expectStatus(503);
+        }
+        JsonNode localReport = admin.getJson(SALE + "/spend?allow_stale=local");
+        assertThat(localReport.required("spent_micros").asLong()).isEqualTo(10_000);
+        assertThat(localReport.required("stale").asBoolean()).isTrue();
+        sendPost(FINISH_RESTORE, 200);
+        assertThat(getSpentMicros("sale")).isEqualTo(11_000);
     }
 
     @Test
