@@ -54,7 +54,9 @@ final class Series {
 
     static Workload createWorkload(ComparisonOptions options, Traffic traffic, int rate, int seconds) {
         return new Workload(WorkloadSpec.createZipf(options.seed, options.campaignCount, rate, seconds)
-                .withTraffic(traffic));
+                .withTraffic(traffic)
+                .withRestrictions(options.restrictedShare, options.restrictedShare)
+                .withRevision(options.workloadRevision));
     }
 
     /** Warms up the system, and finds its saturation rate unless that is given. */

@@ -154,6 +154,10 @@ public record WorkloadSpec(
         return createCopy(copy -> copy.featureShare = newFeatureShare);
     }
 
+    public WorkloadSpec withRevision(int newRevision) {
+        return createCopy(copy -> copy.revision = newRevision);
+    }
+
     public WorkloadSpec withDefaultRestrictions() {
         return withRestrictions(DEFAULT_RESTRICTED_SHARE, DEFAULT_RESTRICTED_SHARE);
     }
@@ -176,7 +180,7 @@ public record WorkloadSpec(
                 copy.restrictedShare,
                 copy.metadataShare,
                 copy.featureShare,
-                revision);
+                copy.revision);
     }
 
     /** The components that a {@code with} method can replace. */
@@ -191,6 +195,7 @@ public record WorkloadSpec(
         double restrictedShare = restrictedShare();
         double metadataShare = metadataShare();
         double featureShare = featureShare();
+        int revision = revision();
     }
 
     public static void requireRange(String name, Number value, long minimum, long maximum) {
