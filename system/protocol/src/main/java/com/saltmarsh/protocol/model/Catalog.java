@@ -32,7 +32,7 @@ public final class Catalog implements Writable {
     private static final List<CampaignPart> PARTS = List.of(CampaignPart.values());
 
     private PagedList<CatalogEntry> entries = new PagedList<>();
-    /** The current entries only. A copied or decoded catalog builds this index at its first use. */
+    /** The current entries only. A copy of the catalog builds this index at its first use. */
     private @Nullable NavigableMap<Long, CatalogEntry> entriesByRevision = new TreeMap<>();
     /** For each part of each campaign, a revision since which it has not changed. A snapshot does not store it. */
     private LongColumn partRevisions = new LongColumn();
@@ -164,7 +164,6 @@ public final class Catalog implements Writable {
 
     public static Catalog read(WireReader input) {
         var catalog = new Catalog();
-        catalog.entriesByRevision = null;
         input.readList(ENTRY_CODEC.reader()).forEach(catalog::putEntry);
         return catalog;
     }
