@@ -41,6 +41,14 @@ public final class ScheduleChecker implements ClusterObserver {
         boolean isAcknowledged;
         long acknowledgedSpentMicros;
 
+        /** The line of a day that starts at or before this time is not checked. */
+        long uncheckedUntilMillis;
+
+        /** The sum of all increases of the money in doubt. */
+        long doubtedMicros;
+
+        long lastInDoubtMicros;
+
         /** The highest daily budget since the last acknowledged edit, and the highest ever. */
         long dailyLimitMicros;
 
@@ -85,6 +93,10 @@ public final class ScheduleChecker implements ClusterObserver {
             checkLedger(index, history, command);
             if (!history.isAcknowledged && accounts.getPendingDecreaseMicros(index) == 0) {
                 history.isAcknowledged = true;
+                // After a correction, earlier bids are dated in the future.
+                history.uncheckedUntilMillis = history.bids.stream()
+                        .mapToLong(Receipt::timeMillis)
+                        .reduce(ledger.getTimeMillis(), Math::max);
                 history.acknowledgedSpentMicros = accounts.get(index, Field.SPENT);
                 history.dailyLimitMicros = getDailyLimit(history.pacing);
             }
@@ -126,6 +138,9 @@ public final class ScheduleChecker implements ClusterObserver {
                     index, todayMicros, history.dailyLimitMicros);
         }
         history.lastSpentMicros = spentMicros;
+        long inDoubtMicros = accounts.get(index, Field.IN_DOUBT);
+        history.doubtedMicros += Math.max(0, inDoubtMicros - history.lastInDoubtMicros);
+        history.lastInDoubtMicros = inDoubtMicros;
         long ceilingMicros = accounts.get(index, Field.BUDGET) - accounts.getUnreleasedMicros(index);
         if (ceilingMicros < history.lastCeilingMicros && !(command instanceof LeaderCommand.LowerBudgets)) {
             throw new CheckFailure(
@@ -155,6 +170,7 @@ public final class ScheduleChecker implements ClusterObserver {
         }
         if (isStreamOpen && history.isAcknowledged && history.pacing.isEven()) {
             checkFlight(history, receipt);
+            checkDayLine(history, receipt);
         }
     }
 
@@ -162,16 +178,56 @@ public final class ScheduleChecker implements ClusterObserver {
         if (!isInDay(receipt, day)) {
             return;
         }
-        long dayMicros = history.bids.stream()
-                .filter(bid -> isInDay(bid, day))
-                .mapToLong(Receipt::priceMicros)
-                .sum();
+        long dayMicros = sumBidMicros(history, day);
         if (dayMicros > limitMicros) {
             throw new CheckFailure(
                     "daily budget: with %s, the bids of %s total %d micros, above limitMicros=%d",
                     receipt, day, dayMicros, limitMicros);
         }
         fullDayCount += limitMicros - dayMicros < receipt.priceMicros() ? 1 : 0;
+    }
+
+    private static long sumBidMicros(History history, Calendar.Day day) {
+        return history.bids.stream()
+                .filter(bid -> isInDay(bid, day))
+                .mapToLong(Receipt::priceMicros)
+                .sum();
+    }
+
+    /**
+     * A day starts with what had accumulated the day before: 2% of the daily budget or two prices, and money that was in doubt.
+     * A change of zone, or a ledger that is two days behind a receipt, can add another such amount.
+     */
+    private void checkDayLine(History history, Receipt receipt) {
+        Campaign campaign = ledger.getCampaigns().getCampaign(receipt.campaignIndex());
+        Calendar.Day day = calendar.findDay(history.pacing.timeZone(), receipt.timeMillis());
+        Calendar.Day previousDay = calendar.findDay(history.pacing.timeZone(), day.startMillis() - 1);
+        if (accounts.getSchedules().getZoneDays().stream()
+                .anyMatch(started -> started.zoneName().equals(history.pacing.timeZone())
+                        && started.startMillis() < previousDay.startMillis())) {
+            history.uncheckedUntilMillis = Math.max(history.uncheckedUntilMillis, day.startMillis());
+        }
+        long endMillis = campaign.endTime() == null
+                ? day.endMillis()
+                : Math.min(day.endMillis(), campaign.endTime().toEpochMilli());
+        if (!history.pacing.hasDailyBudget()
+                || history.zoneStartMillis != 0
+                || history.uncheckedUntilMillis >= day.startMillis()
+                || endMillis <= day.startMillis()) {
+            return;
+        }
+        long dailyMicros = history.pacing.dailyBudgetMicros();
+        double elapsedShare =
+                Math.max(0, ledger.getTimeMillis() - day.startMillis()) / (0.98 * (endMillis - day.startMillis()));
+        double limitMicros = history.doubtedMicros
+                + Math.max(0.02 * dailyMicros, 2.0 * campaign.maxBidPriceMicros())
+                + elapsedShare * dailyMicros;
+        long dayMicros = sumBidMicros(history, day);
+        if (dayMicros > limitMicros) {
+            throw new CheckFailure(
+                    "even: with %s, the bids of %s total %d micros, ahead of the day's limitMicros=%.0f",
+                    receipt, day, dayMicros, limitMicros);
+        }
     }
 
     private static boolean isInDay(Receipt receipt, Calendar.Day day) {
