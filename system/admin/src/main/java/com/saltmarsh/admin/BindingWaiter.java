@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 
 /** Waits until no cell can break the committed changes of a request, and reports what the ledger decided about them. */
 final class BindingWaiter {
+    /** Counts from the latest change that bound, because cells return the money of a large import in batches. */
     private static final Duration BIND_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
@@ -48,9 +49,15 @@ final class BindingWaiter {
     void awaitBinding(List<CampaignChange> changes, CampaignsPut result) throws InterruptedException {
         long deadlineNanos = clock.getNanos() + BIND_TIMEOUT.toNanos();
         List<Progress> updates = readProgress(listUpdates(changes, result));
-        while (updates.stream().anyMatch(Progress::isPending) && clock.getNanos() - deadlineNanos < 0) {
+        long pendingCount = countPending(updates);
+        while (pendingCount > 0 && clock.getNanos() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL);
             updates = readProgress(updates);
+            long previousCount = pendingCount;
+            pendingCount = countPending(updates);
+            if (pendingCount < previousCount) {
+                deadlineNanos = clock.getNanos() + BIND_TIMEOUT.toNanos();
+            }
         }
         List<CampaignVersion> pendingDecreases = updates.stream()
                 .filter(update -> update.budgetOutcome() == Outcome.PENDING)
@@ -63,6 +70,10 @@ final class BindingWaiter {
             updates = readProgress(updates);
         }
         requireBinding(updates, changes.size());
+    }
+
+    private static long countPending(List<Progress> updates) {
+        return updates.stream().filter(Progress::isPending).count();
     }
 
     /** Omits creations, because no cell has older values of a new campaign. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.ApiCaller.Reply;
+import com.saltmarsh.protocol.ledger.Accounts;
 import com.saltmarsh.protocol.ledger.LeaderCommand;
 import com.saltmarsh.protocol.ledger.ZoneDay;
 import com.saltmarsh.protocol.model.Amounts;
@@ -12,6 +13,7 @@ import com.saltmarsh.protocol.wallet.Calendar;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +104,29 @@ class PacingApiTest extends AdminApiFixture {
 
         wallet.applyReport(0, 400_000, 0);
         editSaleAndBind("daily_budget_usd", "0.1");
+    }
+
+    /** Each poll takes at least 1 s of the wallet's clock. */
+    @Test
+    void importWaitsWhileItsLowerDailyBudgetsKeepBinding() {
+        var rows = new StringBuilder("id,daily_budget_usd");
+        for (int index = 0; index < 20; index++) {
+            admin.putCampaign("c" + index, DOMAIN, BUDGET_MICROS, 1_000).expectStatus(201);
+            rows.append("\nc%d,0.1".formatted(index));
+        }
+        wallet.ledgerListener = ledger -> wallet.readListener = _ -> {
+            Accounts accounts = ledger.getCampaigns().getAccounts();
+            IntStream.range(0, ledger.getCampaigns().size())
+                    .filter(index -> accounts.getPendingDecreaseMicros(index) > 0)
+                    .findFirst()
+                    .ifPresent(index -> {
+                        var decreases = new Amounts();
+                        decreases.add(index, accounts.getPendingDecreaseMicros(index));
+                        wallet.applyCommand(new LeaderCommand.LowerBudgets(decreases, wallet.epochMillis));
+                    });
+        };
+
+        admin.importCampaigns("?overwrite=true", rows.toString(), "text/csv").expectStatus(200);
     }
 
     @Test
