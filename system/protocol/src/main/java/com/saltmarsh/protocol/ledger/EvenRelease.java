@@ -19,6 +19,9 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
     /** With a single price, the release would stop whenever that price is on its way to a cell or in an unreported bid. */
     private static final int MIN_BURST_PRICE_COUNT = 2;
 
+    /** Money can take this long to reach a cell with demand and be reported as spent, so such a lag does not show a lack of demand. */
+    private static final long MAX_TRANSIT_MILLIS = 2000;
+
     /**
      * Spreads what remains over the time from {@code timeMillis}. The first schedule starts one price ahead. A later one keeps
      * {@code releasedMicros}, so an edit releases nothing.
@@ -94,6 +97,16 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
     /** Spreads what remains after {@code releasedMicros} over the time from {@code timeMillis}. */
     EvenRelease moveAnchor(long timeMillis, long releasedMicros) {
         return new EvenRelease(flight, day, burstMicros, Math.max(anchorMillis, timeMillis), releasedMicros);
+    }
+
+    /**
+     * Follows a release that the burst has limited to {@code releasedMicros}, and spreads the rest over the remaining time. If the burst
+     * is shorter than {@link #MAX_TRANSIT_MILLIS}, the line stays ahead by the difference, so that the campaign can catch up.
+     */
+    EvenRelease spreadUnreleasedMoney(long timeMillis, long releasedMicros) {
+        long burstMillis = findLineMillis(getCapMicros(anchorMicros)) - anchorMillis;
+        long startMillis = timeMillis - Math.max(0, MAX_TRANSIT_MILLIS - burstMillis);
+        return getLineMicros(startMillis) <= releasedMicros ? this : moveAnchor(startMillis, releasedMicros);
     }
 
     /** Ends the day's line at {@code releasedMicros}, so that neither time nor used money releases more until the next day starts. */

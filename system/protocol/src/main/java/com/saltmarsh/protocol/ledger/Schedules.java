@@ -311,9 +311,11 @@ public final class Schedules {
                             >= day.getNextStartMillis(getZoneDay(schedule))) {
                 // The next day can start seconds late. Each use would meanwhile release more of this day's remainder.
                 even = even.endDay(timeMillis, releasedMicros);
-            } else if (releasedMicros != lineMicros || inDoubtDeltaMicros < 0) {
+            } else if (releasedMicros > lineMicros || inDoubtDeltaMicros < 0) {
                 // Money that leaves doubt lowers the cap, which must not take back a release.
                 even = even.moveAnchor(timeMillis, releasedMicros);
+            } else if (releasedMicros < lineMicros) {
+                even = even.spreadUnreleasedMoney(timeMillis, releasedMicros);
             }
         }
         if (day != schedule.day() || even != schedule.even()) {
