@@ -94,9 +94,8 @@ public final class ScheduleChecker implements ClusterObserver {
             if (!history.isAcknowledged && accounts.getPendingDecreaseMicros(index) == 0) {
                 history.isAcknowledged = true;
                 // After a correction, earlier bids are dated in the future.
-                history.uncheckedUntilMillis = history.bids.stream()
-                        .mapToLong(Receipt::timeMillis)
-                        .reduce(ledger.getTimeMillis(), Math::max);
+                history.uncheckedUntilMillis =
+                        history.bids.stream().mapToLong(Receipt::timeMillis).reduce(ledger.getTimeMillis(), Math::max);
                 history.acknowledgedSpentMicros = accounts.get(index, Field.SPENT);
                 history.dailyLimitMicros = getDailyLimit(history.pacing);
             }

@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 final class BindingWaiter {
     /** Counts from the latest change that bound, because cells return the money of a large import in batches. */
     private static final Duration BIND_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
     /** The changes examined in one task on the wallet's event loop. */

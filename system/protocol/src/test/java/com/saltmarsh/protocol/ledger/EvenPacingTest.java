@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EvenPacingTest {
@@ -76,6 +77,21 @@ class EvenPacingTest {
         fixture.putCampaign(createCampaign(10 * PRICE, 0, MIDNIGHT + 100_000));
         fixture.lowerCeiling();
         assertThat(fixture.getAccounts().getAvailableMicros(0)).isEqualTo(2 * PRICE);
+    }
+
+    /** The flight releases 10 prices a second, and its burst is 4 prices. */
+    @ParameterizedTest
+    @CsvSource({"1500, 0, 1", "5000, 20, 30"})
+    void shortFlightCatchesUpAfterATransitDelayButNotAfterLackOfDemand(
+            long gapMillis, long minLagPriceCount, long maxLagPriceCount) {
+        fixture.putCampaign(createCampaign(196 * PRICE, 0, MIDNIGHT + 20_000));
+        for (long elapsedMillis = gapMillis; elapsedMillis <= gapMillis + 1000; elapsedMillis += 100) {
+            fixture.advanceTo(MIDNIGHT + elapsedMillis);
+            assertThat(cell.spendAvailable()).isLessThanOrEqualTo(4 * PRICE);
+        }
+
+        long lagMicros = fixture.getStatus().expectedSpentMicros().orElseThrow() + PRICE - fixture.getSpentMicros();
+        assertThat(lagMicros).isBetween(minLagPriceCount * PRICE, maxLagPriceCount * PRICE);
     }
 
     @Test
