@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The follower's end of catalog replication. It applies a delta in steps, between which the node serves requests. */
 public final class CatalogFollower {
-    /** Indexing this much of a long targeting list takes about as long as indexing a small campaign. */
-    private static final int BYTES_PER_COUNT = 1024;
+    /** A bid waits for about ten polls of its cell and its witnesses, and each can run one step. See journal/tail-latency.md. */
+    static final long MAX_STEP_NANOS = 50_000;
+
+    /** Ends a step under a simulated clock too, which does not advance meanwhile. */
+    private static final int MAX_STEP_ENTRY_COUNT = 16;
 
     private final Consumer<CatalogEntry> entryConsumer;
     private final ArrayDeque<CatalogEntry> pendingEntries = new ArrayDeque<>();
@@ -52,10 +55,18 @@ public final class CatalogFollower {
         }
     }
 
-    /**
-     * Applies up to {@code maxCount} queued entries, and returns whether more are queued. A large entry counts as
-     * several, which bounds the duration of a step.
-     */
+    /** Applies queued entries until {@link #MAX_STEP_NANOS} have elapsed, and returns whether more are queued. */
+    public boolean applyStep(Clock clock) {
+        long startNanos = clock.getNanos();
+        for (int count = 1; applyEntries(1); count++) {
+            if (count == MAX_STEP_ENTRY_COUNT || clock.getNanos() - startNanos >= MAX_STEP_NANOS) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Applies up to {@code maxCount} queued entries, and returns whether more are queued. */
     public boolean applyEntries(int maxCount) {
         for (int count = 0; count < maxCount && !pendingEntries.isEmpty(); count++) {
             CatalogEntry entry = pendingEntries.remove();
@@ -64,7 +75,6 @@ public final class CatalogFollower {
                 completeVersion = version;
             }
             entryConsumer.accept(entry);
-            count += entry.definition().matchingBytes().length / BYTES_PER_COUNT;
         }
         // The source prepares the next delta while this one is applied.
         // The request after the last delta confirms the catalog, so it waits.

@@ -6,6 +6,7 @@ import com.saltmarsh.protocol.message.Message.CatalogDelta;
 import com.saltmarsh.protocol.message.Message.CatalogRequest;
 import com.saltmarsh.protocol.model.CampaignDefinition;
 import com.saltmarsh.protocol.model.CatalogEntry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,19 +57,28 @@ class CatalogFollowerTest {
     }
 
     @Test
-    void endsAStepAfterOneLargeEntry() {
-        follower.onDelta(source, createDelta(1, 3, 80_000));
+    void endsAStepOnceItsTimeHasElapsed() {
+        var clock = new ManualClock();
+        var slowFollower =
+                new CatalogFollower(_ -> clock.advanceTime(Duration.ofNanos(CatalogFollower.MAX_STEP_NANOS / 2)));
+        slowFollower.onDelta(source, createDelta(1, 3));
 
-        assertThat(follower.applyEntries(16)).isTrue();
-        assertThat(appliedRevisions).containsExactly(1);
+        assertThat(slowFollower.applyStep(clock)).isTrue();
+        assertThat(slowFollower.getVersion()).isEqualTo(2);
+        assertThat(slowFollower.applyStep(clock)).isFalse();
+        assertThat(source.takeMessages(CatalogRequest.class)).containsExactly(new CatalogRequest(3, 3));
+    }
+
+    @Test
+    void endsAStepWhileTheClockIsConstant() {
+        follower.onDelta(source, createDelta(1, 20));
+
+        assertThat(follower.applyStep(new ManualClock())).isTrue();
+        assertThat(appliedRevisions).hasSize(16);
     }
 
     private static CatalogDelta createDelta(int firstRevision, int lastRevision) {
-        return createDelta(firstRevision, lastRevision, 0);
-    }
-
-    private static CatalogDelta createDelta(int firstRevision, int lastRevision, int matchingByteCount) {
-        var definition = new CampaignDefinition("c", 1, 1, 1, new byte[matchingByteCount], new byte[0]);
+        var definition = new CampaignDefinition("c", 1, 1, 1, new byte[0], new byte[0]);
         return new CatalogDelta(
                 IntStream.rangeClosed(firstRevision, lastRevision)
                         .mapToObj(revision -> new CatalogEntry(revision, revision, definition))

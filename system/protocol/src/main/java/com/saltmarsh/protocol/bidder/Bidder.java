@@ -47,9 +47,6 @@ public final class Bidder implements ProtocolNode {
     /** A draining bidder serves for this long, while the wallet moves other bidders into a cell that would be empty. */
     private static final Duration DRAIN_DELAY = Duration.ofMillis(500);
 
-    /** Indexing these takes about 0.2 ms, for which a request may have to wait. */
-    private static final int CATALOG_ENTRIES_PER_POLL = 16;
-
     /** Each wake-up costs more than a request, so a bidder with no recovery pending skips ticks. */
     private static final long SERVING_TICK_INTERVAL_NANOS = Timeouts.HEARTBEAT_NANOS / 2;
 
@@ -301,7 +298,7 @@ public final class Bidder implements ProtocolNode {
         }
         long pricingNanos = stream == null ? Long.MAX_VALUE : stream.answerPricedBatches();
         boolean hasCopyBacklog = stream != null && stream.publisher.sendOffers();
-        if (catalog.applyEntries(CATALOG_ENTRIES_PER_POLL) || hasCopyBacklog) {
+        if (catalog.applyStep(clock) || hasCopyBacklog) {
             return 0;
         }
         return Math.min(pricingNanos, ticker.getNanosUntilTick(getTickIntervalNanos()));
