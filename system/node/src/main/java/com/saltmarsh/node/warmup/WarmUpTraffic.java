@@ -2,8 +2,11 @@ package com.saltmarsh.node.warmup;
 
 import com.saltmarsh.campaign.Campaign;
 import com.saltmarsh.campaign.Creative;
+import com.saltmarsh.campaign.Pacing;
 import com.saltmarsh.campaign.Targeting;
+import com.saltmarsh.campaign.TimeZones;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +17,7 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
     private static final int BODY_COUNT = 512;
     private static final int IRREGULAR_BODY_INTERVAL = 24;
     private static final int SMALL_BUDGET_INTERVAL = 16;
+    private static final int PACING_INTERVAL = 4;
 
     /** A cascade of small budgets, which on-demand grants fund. It fills several chunks of one list of the index. */
     private static final int ON_DEMAND_CAMPAIGN_COUNT = 600;
@@ -68,8 +72,9 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
         var market = new SyntheticMarket();
         List<Campaign> campaigns = new ArrayList<>();
         for (int index = 0; index < CAMPAIGN_COUNT; index++) {
-            campaigns.add(market.drawCampaign(
-                    "campaign-" + index, index % SMALL_BUDGET_INTERVAL == 0 ? 1 + index / 8 : 1_000_000));
+            Campaign campaign = market.drawCampaign(
+                    "campaign-" + index, index % SMALL_BUDGET_INTERVAL == 0 ? 1 + index / 8 : 1_000_000);
+            campaigns.add(index % PACING_INTERVAL == 1 ? addPacing(campaign, index / PACING_INTERVAL) : campaign);
         }
         campaigns.add(createBannerCampaign("untargeted", Targeting.ANY));
         campaigns.add(createBannerCampaign(
@@ -100,6 +105,17 @@ public record WarmUpTraffic(List<Campaign> campaigns, List<byte[]> bodies) {
                             .getBytes(StandardCharsets.UTF_8));
         }
         return new WarmUpTraffic(campaigns, bodies);
+    }
+
+    /** Releases 1 to 8 prices a second, so that the campaigns with demand are throttled, or only a few prices a day. */
+    private static Campaign addPacing(Campaign campaign, int pacedIndex) {
+        boolean isEven = pacedIndex % 4 != 0;
+        long dailyPriceCount =
+                (1 + pacedIndex % 8) * (isEven ? Duration.ofDays(1).toSeconds() : 2);
+        return campaign.withPacing(new Pacing(
+                isEven ? Pacing.Mode.EVEN : Pacing.Mode.ASAP,
+                dailyPriceCount * campaign.maxBidPriceMicros(),
+                TimeZones.UTC));
     }
 
     static Campaign createBannerCampaign(String id, Targeting targeting) {
