@@ -1,0 +1,59 @@
+# The slowest requests of an import and of a whole machine
+
+## Problem
+
+An import of 40,000 campaigns at 50,000 requests/s left 47 to 63% good in the worst second. At 250,000 requests/s on 32 CPUs, 96.2 to 98.7% were good. Neither had been traced.
+
+`experiments/tail/measure.py` names the longest stage of each sampled request that takes over 5 ms in the gateway. It also lists long steps of the cell's thread, collections,
+and, from `perf`, waits for a CPU and for the disk. Its runs are unverified, and the tracing costs some CPU time.
+
+## The import
+
+It was as bad at 3,000 requests/s on a RAM disk, so neither the rate nor the disk explained it.
+
+| guess | finding |
+|---|---|
+| **Indexing on the cell's thread** | Right. It takes 0.6 s of that thread in 2 s. A step of 16 campaigns was meant to take 0.2 ms, but 559 took over 0.4 ms, and a bid waits for about ten polls, each with a step |
+| The sync of the stored campaigns | Wrong. The log's writer waited over 2 ms twice in 6 s, for 3 ms |
+| Standing slices for 40,000 campaigns | Minor. About 30 ticks and 50 report replies took over 0.4 ms, 76 ms in all |
+| Decoding the wallet's deltas | Minor: 18 ms in steps over 0.4 ms. Encoding the bidders' deltas takes 0.6 ms each, about 250 times |
+| The witnesses' collections | Each pauses 67 times for 2.7 ms. A bid needs two of the three, so that adds to the tail but is below the deadline |
+| Not guessed: **workers wait for their CPUs** | 3.2 s in waits over 1 ms, behind bidders, compilers and the wallets' audit files, while 60% of the CPU time was idle. Each worker was bound to one CPU. They [now are only when busy](admission-by-busy-share.md) |
+| Not guessed: deoptimization | The first late batch and the first conflict of the index's lock deoptimize about 30 methods of the gateway within 0.2 s |
+
+**A step now ends after 50 µs.** That also replaces the rule that counted a large entry as several. One run each, before the other changes of admission and placement:
+
+| machine | step | timeouts and refusals | bids in the worst second |
+|---|---|---|---|
+| 5,000 requests/s; the gateway and the generator on 3 CPUs, the other nodes on 3 | 16 campaigns | 480 | 95.3% |
+| | 50 µs | 88; 492 in a second run | 97.9; 92.9% |
+| 50,000 requests/s on 16 idle CPUs | 16 campaigns | 70,000 | 47% |
+| | 50 µs, and all nodes in one session | 14,900 | 72% |
+
+In both runs on 16 CPUs the generator's own p99 lag was 39 to 52 ms, which was not explained.
+
+Not built: indexing on a thread of its own. The cell's thread also writes the index, for refused prices, and a descheduled writer would stop it and every worker. A slower pace is not
+possible either, because an edit that follows an import must bid within 2 s.
+
+## 250,000 requests/s
+
+Each row is 7 s on a 32-CPU machine. The stages are the longest ones of the requests over 5 ms, in percent of all requests.
+
+| data on | sessions | the host's delay of the CPUs, s | within 10 ms | until read | inbox | sync | handover | witnesses |
+|---|---|---|---|---|---|---|---|---|
+| Disk | One for each node | 176 | 62% | 1.9 | 4.8 | 30.9 | 4.7 | 0.9 |
+| Disk | One | 8 | 96.7% | 5.9 | 2.9 | 7.0 | 1.7 | 0.4 |
+| RAM | One for each node | 25 | 97.2% | 4.5 | 3.2 | 1.4 | 1.3 | 1.0 |
+| RAM | One | 1 | 99.2% | 3.2 | 1.3 | 0.8 | 0.6 | 0.5 |
+
+- **The disk is only a part.** On a RAM disk and a quiet host, p99 was still 9.5 ms. The two traced waits over 2 ms on the quieter host both overlapped a discard of 24 to 32 MB, which is the size of a segment.
+- **The 12 workers are 70% busy while a third of the CPUs idle,** and one ran for up to 100 ms without a pause.
+- **The worst tenths of a second coincide with the gateway's young collections,** whose barriers slow every thread. A request allocates 3.9 KB, of which its body is the largest part at 0.9, so a cycle starts every 0.3 to 1 s.
+- No step of the cell's thread matters. The longest kind is a report's reply, at 0.8 ms 22 times a second.
+- One session for all nodes makes nice values count between them. The host's delay differed too much to show a gain, so `cluster up` is unchanged.
+
+Not built: a heap of 4 GB, for a third of the cycles. Its first touch takes [20 µs a page](speed.md#untouched-memory), so it would have to grow under load for about 10 s.
+
+## The warm-up
+
+A quarter of its generated campaigns are now paced. Four rounds take about 170 throttled refills, where they took none. The effect on a first second with paced campaigns was not measured.
