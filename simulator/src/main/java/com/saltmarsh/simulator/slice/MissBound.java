@@ -33,9 +33,6 @@ record MissBound(int cellCount, double lateShare) {
 
     String formatMisses(CampaignMisses misses) {
         double boundShare = computeMissShare(misses.campaign());
-        return misses.formatText()
-                + (boundShare < MissCounter.MAX_CAMPAIGN_MISS_SHARE
-                        ? ""
-                        : String.format(Locale.ROOT, "; any policy misses %.2f%%", 100 * boundShare));
+        return misses.formatText() + String.format(Locale.ROOT, "; any policy misses %.2f%%", 100 * boundShare);
     }
 }
