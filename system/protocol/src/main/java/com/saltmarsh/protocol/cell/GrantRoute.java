@@ -108,7 +108,7 @@ public final class GrantRoute {
     public GrantReply acceptReply(DelegatedReply delegated) {
         boolean isAdopted = delegated.delegationId() == adopted.delegationId();
         List<Grant> grants = new ArrayList<>();
-        List<OfferId> refusals = new ArrayList<>();
+        List<OfferId> refusals = new ArrayList<>(delegated.reply().refusals());
         for (Grant grant : delegated.reply().grants()) {
             if (isAdopted) {
                 received.add(grant.campaignIndex(), grant.priceMicros());

@@ -16,8 +16,9 @@ public sealed interface DelegateMessage extends Message {
      * Leader to follower.
      *
      * @param changes positive amounts are added to the share. Of negative ones, the follower returns what it has
+     * @param refusedPrices each change of the lowest price that the wallet cannot grant, as in a cell's notice
      */
-    record ShareUpdate(long delegationId, Amounts changes) implements DelegateMessage {}
+    record ShareUpdate(long delegationId, Amounts changes, Amounts refusedPrices) implements DelegateMessage {}
 
     /** Follower to leader, also as a heartbeat. {@code granted} is for sizing only. */
     record ShareReport(Amounts granted, Amounts returned) implements DelegateMessage {}
@@ -28,7 +29,7 @@ public sealed interface DelegateMessage extends Message {
     /** Follower to gateway, when its delegation changes. */
     record DelegateAnnouncement(long delegationId) implements DelegateMessage {}
 
-    /** Gateway to follower, which passes the requests that its share cannot fund to the leader. */
+    /** Gateway to follower, which passes a request to the leader if only that can fund it. */
     record DelegatedBatch(long delegationId, GrantBatch batch) implements DelegateMessage {}
 
     /** Follower to gateway. */

@@ -43,6 +43,7 @@ final class Delegations {
         final List<CellSession> members = new ArrayList<>();
 
         Amounts changes = new Amounts();
+        Amounts refusedPrices = new Amounts();
         /** The members that have adopted their assignment. */
         int adoptedCount;
 
@@ -95,7 +96,7 @@ final class Delegations {
             delegation.lastContactNanos = ticker.getRunningNanos();
             running.put(connection, delegation);
             unsettled.put(delegation.id, delegation);
-            connection.send(new ShareUpdate(delegation.id, new Amounts()));
+            connection.send(new ShareUpdate(delegation.id, new Amounts(), new Amounts()));
         }
     }
 
@@ -258,10 +259,22 @@ final class Delegations {
         }
     }
 
+    /** Lets the followers refuse requests themselves. A follower that has not been told a price passes them on. */
+    void announceRefusedPrice(int campaignIndex, long priceMicros) {
+        for (Delegation delegation : running.values()) {
+            // A delegation's members leave only after its end, so a follower that has one change gets all later ones.
+            if (!delegation.members.isEmpty()) {
+                delegation.refusedPrices.add(campaignIndex, priceMicros);
+            }
+        }
+    }
+
     void sendUpdates() {
         for (Delegation delegation : running.values()) {
-            if (!delegation.changes.isEmpty()) {
-                delegation.connection.send(new ShareUpdate(delegation.id, delegation.changes));
+            if (!delegation.changes.isEmpty() || !delegation.refusedPrices.isEmpty()) {
+                delegation.connection.send(
+                        new ShareUpdate(delegation.id, delegation.changes, delegation.refusedPrices));
+                delegation.refusedPrices = new Amounts();
                 delegation.changes = new Amounts();
             }
         }

@@ -18,6 +18,8 @@ import com.saltmarsh.protocol.model.Amounts;
 import com.saltmarsh.protocol.model.Grant;
 import com.saltmarsh.protocol.model.LongColumn;
 import com.saltmarsh.protocol.model.NodeInfo;
+import com.saltmarsh.protocol.model.OfferId;
+import com.saltmarsh.protocol.model.RefusedPrice;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -45,6 +47,10 @@ final class GrantDelegate {
     private final List<GrantBatch> forwardedBatches = new ArrayList<>();
     private long delegationId;
     private LongColumn share = new LongColumn();
+
+    /** The lowest prices that neither the leader nor a follower can grant. See {@link RefusedPrice}. */
+    private LongColumn refusedPrices = new LongColumn();
+
     private ShareReport report = createReport();
     private long reportNanos;
 
@@ -97,6 +103,7 @@ final class GrantDelegate {
         if (id != delegationId) {
             delegationId = id;
             share = new LongColumn();
+            refusedPrices = new LongColumn();
             report = createReport();
             forwardedBatches.clear();
             grantedGateways.clear();
@@ -106,6 +113,7 @@ final class GrantDelegate {
 
     private void applyUpdate(ShareUpdate update) {
         startDelegation(update.delegationId());
+        update.refusedPrices().forEach(refusedPrices::set);
         update.changes().forEach((campaignIndex, micros) -> {
             long changeMicros = Math.max(micros, -share.get(campaignIndex));
             share.add(campaignIndex, changeMicros);
@@ -118,8 +126,13 @@ final class GrantDelegate {
     private void answerBatch(Connection gateway, GrantBatch batch) {
         List<Grant> grants = new ArrayList<>();
         List<GrantRequest> forwarded = new ArrayList<>();
+        List<OfferId> refusals = new ArrayList<>();
         for (GrantRequest request : batch.requests()) {
-            Amounts prices = request.prices();
+            Amounts prices = listGrantablePrices(request);
+            if (prices.isEmpty()) {
+                refusals.add(new OfferId(request.streamId(), request.sequence()));
+                continue;
+            }
             int index = findFundedIndex(prices, batch.requests().size() >= BURST_REQUEST_COUNT ? prices.size() : 1);
             if (index < 0) {
                 forwarded.add(request);
@@ -133,11 +146,24 @@ final class GrantDelegate {
         }
         if (!grants.isEmpty()) {
             grantedGateways.add(gateway);
-            gateway.send(new DelegatedReply(delegationId, new GrantReply(batch.leaseId(), grants, List.of())));
+        }
+        if (!grants.isEmpty() || !refusals.isEmpty()) {
+            gateway.send(new DelegatedReply(delegationId, new GrantReply(batch.leaseId(), grants, refusals)));
         }
         if (!forwarded.isEmpty()) {
             forwardedBatches.add(new GrantBatch(batch.leaseId(), batch.timeoutNanos(), forwarded));
         }
+    }
+
+    /** All cells ask for an exhausted campaign until they learn of that, and the leader has too few packets to refuse each. */
+    private Amounts listGrantablePrices(GrantRequest request) {
+        var prices = new Amounts(request.prices().size());
+        request.prices().forEach((campaignIndex, priceMicros) -> {
+            if (campaignIndex < 0 || RefusedPrice.canPay(refusedPrices.get(campaignIndex), priceMicros)) {
+                prices.add(campaignIndex, priceMicros);
+            }
+        });
+        return prices;
     }
 
     /** Returns the first of the leading {@code maxCount} prices that the share can pay, or -1. The leader checks all others. */
