@@ -26,6 +26,15 @@ time has passed midnight, and money that goes into doubt within two lease TTLs o
 
 These were reasoned, not built.
 
+## A second way into the new day
+
+A history check found even campaigns that spent like `asap` after a restore. The restore only made the day start late. A campaign that was created on a day before
+its `start_time` got a line of no length for that day, with a burst of 2% of the daily budget. If its first day then started after `start_time`, that burst counted as released,
+which is 29 minutes of the line. A start at local midnight needed no fault. A day that ends before the flight starts now has a flat line, and does not count as a skipped day, which had
+put a later start 60 s ahead.
+
 ## Why no test found it
 
 The simulator checked even flights, but not the line of a day. It now does, and the mutation `even-day-ends` removes the fix. A seeded test of the ledger checks the bound with late days and a lagging committed time.
+Its first version failed 4 of 6,000 seeds with the fix. Two counted receipts that a correction had left in the future. In the others, a change of zone, or a ledger that was two of its short days behind
+a receipt, added one burst. The check skips those days. No workload had a start time on a later day.

@@ -31,6 +31,7 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
     static EvenRelease createRelease(
             ScheduleTerms terms,
             SpendDay spendDay,
+            ZoneDay zoneDay,
             long timeMillis,
             long spentMicros,
             long inDoubtMicros,
@@ -39,8 +40,9 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
         SpendLine flight = terms.endMillis() == Long.MAX_VALUE
                 ? SpendLine.UNLIMITED
                 : SpendLine.createForPeriod(startMillis, spentMicros, terms.endMillis(), terms.budgetMicros());
-        SpendLine day =
-                terms.hasDailyBudget() ? createDayLine(terms, spendDay, startMillis, spentMicros) : SpendLine.UNLIMITED;
+        SpendLine day = terms.hasDailyBudget()
+                ? createDayLine(terms, spendDay, zoneDay, startMillis, spentMicros)
+                : SpendLine.UNLIMITED;
         long burstMicros = computeBurstMicros(terms, flight, day.computeBurstMicros());
         long anchorMicros = releasedMicros == Long.MAX_VALUE
                 ? spentMicros + terms.maxPriceMicros()
@@ -48,13 +50,21 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
         return new EvenRelease(flight, day, burstMicros, startMillis, Math.max(spentMicros, anchorMicros));
     }
 
-    /** The line covers only the part of the day that is within the flight, so the first and the last day release a whole daily budget. */
-    private static SpendLine createDayLine(ScheduleTerms terms, SpendDay spendDay, long startMillis, long startMicros) {
+    /**
+     * The line covers only the part of the day that is within the flight, so the first and the last day release a whole daily budget.
+     * A day that ends before {@code startMillis} releases nothing.
+     */
+    private static SpendLine createDayLine(
+            ScheduleTerms terms, SpendDay spendDay, ZoneDay zoneDay, long startMillis, long startMicros) {
+        // After a change of zone, the period can last beyond its stored end.
+        long dayEndMillis =
+                startMillis < spendDay.endMillis() ? spendDay.endMillis() : spendDay.estimateNextStartMillis(zoneDay);
+        long endMillis = Math.min(dayEndMillis, terms.endMillis());
         return SpendLine.createForPeriod(
                 startMillis,
                 startMicros,
-                Math.min(spendDay.endMillis(), terms.endMillis()),
-                spendDay.getLimitMicros(terms.dailyBudgetMicros()));
+                endMillis,
+                startMillis < endMillis ? spendDay.getLimitMicros(terms.dailyBudgetMicros()) : startMicros);
     }
 
     private static long computeBurstMicros(ScheduleTerms terms, SpendLine flight, long dayBurstMicros) {
@@ -127,7 +137,7 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
      * Starts the line of {@code spendDay} one price ahead, unless the flight's line is lower. The result depends on no current
      * time, so a campaign can compute it whenever it is read.
      *
-     * @param followsSkippedDay the campaign may have been read, but was not changed, on a day in between, which released up to a burst
+     * @param followsSkippedDay the campaign may have been read, but was not changed, on a day of its flight in between, which released up to a burst
      */
     EvenRelease startNextDay(
             ScheduleTerms terms, SpendDay spendDay, ZoneDay zoneDay, long usedMicros, boolean followsSkippedDay) {
@@ -143,7 +153,11 @@ public record EvenRelease(SpendLine flight, SpendLine day, long burstMicros, lon
         return new EvenRelease(
                 flight,
                 createDayLine(
-                        terms, spendDay, Math.max(zoneDay.startMillis(), terms.startMillis()), spendDay.baseMicros()),
+                        terms,
+                        spendDay,
+                        zoneDay,
+                        Math.max(zoneDay.startMillis(), terms.startMillis()),
+                        spendDay.baseMicros()),
                 nextBurstMicros,
                 Math.max(anchorMillis, timeMillis),
                 Math.max(initialMicros, getReleasedMicros(timeMillis, usedMicros)));

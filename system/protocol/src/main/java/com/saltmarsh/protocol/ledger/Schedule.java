@@ -28,7 +28,7 @@ public record Schedule(ScheduleTerms terms, int zoneIndex, long boundMicros, Spe
                                 nextDay,
                                 zoneDay,
                                 spentMicros + inDoubtMicros,
-                                zoneDay.startMillis() > day.endMillis())
+                                zoneDay.startMillis() > Math.max(day.endMillis(), terms.startMillis()))
                         : even);
     }
 

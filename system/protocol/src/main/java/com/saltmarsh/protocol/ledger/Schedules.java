@@ -237,6 +237,7 @@ public final class Schedules {
             even = EvenRelease.createRelease(
                     terms,
                     day,
+                    zoneDay,
                     terms.hasDailyBudget() ? Math.max(startMillis, zoneDay.startMillis()) : startMillis,
                     spentMicros,
                     inDoubtMicros,
@@ -356,12 +357,15 @@ public final class Schedules {
         if (ceilingMicros - spentMicros > schedule.terms().dailyBudgetMicros()) {
             return Long.MAX_VALUE; // Nothing carries over, so no day releases that much.
         }
-        if (ceilingMicros > schedule.getDailyLimitMicros(zoneDay, timeMillis)) {
+        EvenRelease even = schedule.even();
+        if (ceilingMicros
+                > Math.min(
+                        schedule.getDailyLimitMicros(zoneDay, timeMillis),
+                        even.day().endMicros())) {
             return timeMillis < zoneDay.startMillis()
                     ? zoneDay.startMillis()
                     : nextStartFunction.applyAsLong(schedule.day(), zoneDay);
         }
-        EvenRelease even = schedule.even();
         return ceilingMicros > even.getCapMicros(spentMicros + getInDoubtMicros(campaignIndex))
                 ? Long.MAX_VALUE
                 : even.findLineMillis(ceilingMicros);

@@ -164,6 +164,7 @@ class EvenPacingTest {
             cell.reportSpend(cell.takeSlice(BUDGET), MIDNIGHT + DAY + 1000);
         }
         assertThat(fixture.getSpentMicros()).isEqualTo(2 * PRICE);
+        assertThat(fixture.getAccounts().getReleaseMillis(0, PRICE)).isEqualTo(MIDNIGHT + DAY);
 
         silentCell.finishLease();
         fixture.advanceTo(MIDNIGHT + DAY + 2000);
@@ -187,6 +188,36 @@ class EvenPacingTest {
         lostCell.finishLease();
 
         assertThat(cell.spendAvailable()).isEqualTo(2 * PRICE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 1000", "3, 0", "3, 21600000"})
+    void flightThatStartsOnALaterDayStartsOnePriceAhead(long dayCount, long offsetMillis) {
+        long dailyMicros = 98 * DAY / 100;
+        long startMillis = MIDNIGHT + dayCount * DAY + offsetMillis;
+        fixture.putCampaign(
+                createCampaign(100 * dailyMicros, dailyMicros, 0).withFlight(Instant.ofEpochMilli(startMillis), null));
+        fixture.advanceTo(MIDNIGHT + dayCount * DAY - 1);
+        fixture.advanceTo(startMillis + 2000);
+        assertThat(cell.spendAvailable()).isEqualTo(PRICE);
+
+        spendUntil(MIDNIGHT + (dayCount + 1) * DAY - 1);
+        assertThat(fixture.getSpentMicros()).isEqualTo(dailyMicros);
+    }
+
+    /** The period lasts until Tokyo's second midnight, 15 hours after the UTC day's end. */
+    @Test
+    void flightThatStartsInTheExtraHoursOfAChangeOfZoneIsSpreadOverThem() {
+        long dailyMicros = 98 * 12 * HOUR / 100;
+        Campaign campaign = ScheduleFixture.createCampaign(100 * dailyMicros, Pacing.Mode.EVEN, dailyMicros, "UTC");
+        Campaign movedCampaign = campaign.withPacing(new Pacing(Pacing.Mode.EVEN, dailyMicros, "Asia/Tokyo"));
+        fixture.putCampaign(campaign);
+        fixture.putCampaign(movedCampaign);
+        fixture.putCampaign(movedCampaign.withFlight(Instant.ofEpochMilli(MIDNIGHT + DAY + 3 * HOUR), null));
+
+        spendUntil(MIDNIGHT + DAY + 9 * HOUR);
+
+        assertThat(fixture.getSpentMicros()).isCloseTo(6 * HOUR, within(2 * PRICE));
     }
 
     /** The days start late, the committed time lags, and the demand and the reports are irregular. */
