@@ -2,6 +2,7 @@ package com.saltmarsh.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.saltmarsh.admin.client.AdminClient;
+import com.saltmarsh.admin.format.ListFile;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
@@ -64,12 +65,9 @@ final class ListCommand {
 
         private List<String> readValues() throws IOException {
             try {
-                return Files.readString(file)
-                        .replace("\uFEFF", "")
-                        .lines()
-                        .map(String::strip)
-                        .filter(line -> !line.isEmpty())
-                        .toList();
+                return ListFile.parseValues(Files.readString(file));
+            } catch (IllegalArgumentException exception) {
+                throw new IOException("file=%s: %s".formatted(file, exception.getMessage()), exception);
             } catch (CharacterCodingException exception) {
                 throw new IOException("file=%s must be UTF-8 text with one value per line".formatted(file), exception);
             }
@@ -87,7 +85,7 @@ final class ListCommand {
             if (isJson) {
                 output.println(list);
             } else {
-                list.path("values").forEach(value -> output.println(value.asText()));
+                list.path("values").forEach(value -> output.println(ListFile.formatLine(value.asText())));
             }
         }
     }
