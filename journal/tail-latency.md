@@ -9,7 +9,7 @@ and, from `perf`, waits for a CPU and for the disk. Its runs are unverified, and
 
 ## The import
 
-It was as bad at 3,000 requests/s on a RAM disk, so neither the rate nor the disk explained it.
+With all nodes on 6 CPUs, it was as bad at 3,000 requests/s on a RAM disk, so neither the rate nor the disk explained it.
 
 | guess | finding |
 |---|---|
@@ -50,10 +50,22 @@ Each row is 7 s on a 32-CPU machine. The stages are the longest ones of the requ
 - **The 12 workers are 70% busy while a third of the CPUs idle,** and one ran for up to 100 ms without a pause.
 - **The worst tenths of a second coincide with the gateway's young collections,** whose barriers slow every thread. A request allocates 3.9 KB, of which its body is the largest part at 0.9, so a cycle starts every 0.3 to 1 s.
 - No step of the cell's thread matters. The longest kind is a report's reply, at 0.8 ms 22 times a second.
-- One session for all nodes makes nice values count between them. The host's delay differed too much to show a gain, so `cluster up` is unchanged.
+- One session for all nodes makes nice values count between them. The host's delay differed too much to show a gain. An import that saturates 6 CPUs was worse with it, at 54 and 8% bids in the worst second against 55 and 47%, so `cluster up` is unchanged.
 
 Not built: a heap of 4 GB, for a third of the cycles. Its first touch takes [20 µs a page](speed.md#untouched-memory), so it would have to grow under load for about 10 s.
 
 ## The warm-up
 
 A quarter of its generated campaigns are now paced. Four rounds take about 170 throttled refills, where they took none. The effect on a first second with paced campaigns was not measured.
+
+A gateway's warm-up now takes 3 s instead of 3.5. Three alternating starts with `benchmarks/start --rate 2500`, on 6 CPUs of a shared machine and a RAM disk:
+
+| warm-up, s | ready, s | good in the first second |
+|---|---|---|
+| 3.5 | 5.31; 4.71; 4.74 | 99.0; 100; 100% |
+| **3** | 4.60; 4.30; 4.28 | 100; 100; 99.96% |
+
+It has 0.25 s less to touch the heap, which leaves a smaller one on a machine whose memory is new.
+
+A bidder's start is unchanged. On those CPUs it takes 2.3 to 2.6 s: 0.7 until its port is open, 0.8 for the warm-up, and the rest for the catalog. The last two could overlap only if the
+wallet assigned a stream to a bidder that is warming up, which was not built.

@@ -25,7 +25,7 @@ final class CellMemberOptions {
             names = "--warm-up-ms",
             paramLabel = "MS",
             description =
-                    "How long synthetic requests compile the bid path before the node takes requests; 0 skips them. A node that joins near saturation needs about 10000. Default: 3500 for a gateway, 500 for a bidder, or 7000 with a pricer.")
+                    "How long synthetic requests compile the bid path before the node takes requests; 0 skips them. A node that joins near saturation needs about 10000. Default: 3000 for a gateway, 500 for a bidder, or 7000 with a pricer.")
     private @Nullable Long warmUpMillis;
 
     @Option(

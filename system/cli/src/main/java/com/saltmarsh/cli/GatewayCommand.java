@@ -124,7 +124,7 @@ final class GatewayCommand implements NodeStartCommand {
     public Integer call() throws IOException, InterruptedException {
         var config = createCellConfig();
         Duration drainGrace = getDrainGrace();
-        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofMillis(3500));
+        Duration warmUpLimit = memberOptions.getWarmUpLimit(Duration.ofSeconds(3));
         Duration drainTimeout = memberOptions.getDrainTimeout();
         NativeLibraries.startLoading();
         var warmUp = new WarmUp(warmUpLimit);
