@@ -150,8 +150,8 @@ class StandingSliceTest {
 
     @Test
     void poolTakesNoMoneyThatLostGrantsMayHaveSpent() {
-        long budgetMicros = 80 * PRICE;
-        wallet.setBudget(budgetMicros);
+        wallet.setBudget(80 * PRICE);
+        second.leaseSlice(50 * PRICE, 1);
         Gateway granted = wallet.openLease("granted", GrantMode.MEMORY);
         LedgerStream grantedStream = granted.openStream("other-bidder");
         wallet.startTerm();
