@@ -94,3 +94,15 @@ is beyond the simulator's traffic, and has a scenario test only.
 
 The run of 120,000 had 825,000 simulated seconds and 34 million bids. Its streams were closed 257,413 times by a gateway,
 174,146 times by a bidder, 112,806 times by a quorum fence, 15,657 times from a log and 9,778 times by an operator.
+
+## Four mutations that 200 to 500 seeds missed
+
+Runs with up to 10,000 seeds caught all four, so the seeds lack no fault, and none of the rules is redundant. The first three now have a unit test too,
+which fails under its mutation. The first version of the pool's test did not, because the cap alone left enough for the lost grants.
+
+| Removed | Failing seed | Failed check |
+|---|---:|---|
+| `node-removal` | 459 | A removed gateway has a lease |
+| `pool-reservation` | 435 | Bids exceed the budget |
+| `unused-grant-reported` | 638 | A correct gateway's report is invalid |
+| `embedded-never-shrinks` | 578 | P3: a lease stays in doubt |
