@@ -32,6 +32,32 @@ One run each on a 32-core virtual machine. In the later run its CPUs waited for 
 - **Opening 256 leases** took 7.5 s (5.4 s before), and 128 took 4.3 s. The cause of that increase was not separated: pacing, the added budgets and the smaller heap are all new. The last change below came after this run.
 - The ledger's spend equalled the funded bids.
 
+## Final results
+
+Three runs on the same kind of machine, with three more changes:
+
+- **Followers answer grants on the socket's thread.** `GrantDelegate` has a lock, so a request no longer waits for entries to be applied, or for pages to be copied after a snapshot.
+- **Adoption reads and writes 256 campaigns at a time.** It was 2.7 of the 4.6 s of the leader's thread for 256 leases, most of it page lookups.
+- [More frequent snapshots](wallet-restart.md): two to four in each step, instead of at most one.
+
+Each of the first two concerns one row only. None was measured alone, and the earlier run's host was busier.
+
+| figure | target | before | runs |
+|---|---|---|---|
+| Grant p99 at 1,000,000 bids/s, ms | 3 | 5.4 | 2.1; 2.2; 1.8 |
+| The leader's loop at 2,000,000 | | 96% | 93%; 95%; 95% |
+| Report p99 at 2,000,000, ms | | 621 | 447; 220; 399 |
+| Resident size at 1,000,000, GB | 2 | 1.88 | 1.91; 1.92; 1.92 |
+| **Resident size at 2,000,000, GB** | 2 | 1.88 | **2.14; 2.02; 2.11** |
+| Current reports after the leader's kill, s | 2 | 1.2 | 0.9; 0.7; 1.4 |
+| Opening 256 leases, s | 5 | 7.5 | **9.9**; 4.6; 4.6 |
+
+- **The memory target is now missed at the highest rate.** Each snapshot makes the ledger copy the pages that it then writes, which is the likely cause. A bounded restart was preferred.
+- In the run of 9.9 s, the machine's CPUs waited 365 s for the host's in 231 s. The runs with 256 leases shared the machine with another wallet, on other CPUs.
+- No cell was fenced by the kill, but only 45 to 61% of the grants of the next 6 s were answered.
+- **A bidder's start with 400,000 campaigns misses its 8 CPU-seconds:** 16.2, 18.0 and 13.8 on four shared CPUs. In a profile of 14.9 s, the event loop took 5.5
+  (3.8 to decode and index), the compilers 5.1, collections 1.6 and touching the heap 0.6. No part is large enough to close the gap, so nothing was changed.
+
 ## Changes
 
 Only the memory and the figures of `LedgerCost` (128 cells, shared CPUs, so ±10%) separate one change from the others.
@@ -70,5 +96,4 @@ A lone replica's loop at 800,000 bids/s, on shared CPUs. The profile is flat, an
 
 1. Renew small budgets too, with a pool that grants can use. By the profile, a refill costs roughly ten renewals.
 2. Let a new leader lend a campaign when a follower first forwards a request for it.
-3. Answer delegated grants on the socket's thread. `GrantDelegate` reads no ledger.
-4. Adopt a block of campaigns for all waiting leases in one entry, so that a fleet's start does not take leases times campaigns.
+3. Adopt a block of campaigns for all waiting leases in one entry, so that a fleet's start does not take leases times campaigns.

@@ -37,3 +37,16 @@ The election itself was never slow: a replica logs that it leads only after the 
 | Build no index of revisions while decoding | Saves about 0.05 s, but the codec's contract test compares that field |
 
 The gateways' part of the recovery is unchanged. Closing each old lease visits every campaign, which took 2 s in all on the fleet.
+
+## Results
+
+`WALLET_CPUS=4 benchmarks/wallet-ceiling --kill-all` on a 32-core virtual machine, from the launch until all three replicas are ready. The page cache was
+warm. The old code was not run there. A third run of each timed out before the kill, while the host starved the machine.
+
+| cells | campaigns | bids/s | seconds |
+|---|---|---|---|
+| 32 | 253,000 | 250,000 | 3.9 and 3.7 |
+| 256 | 400,000 | 1,000,000 | 6.3 and 5.4 |
+
+So a restart still grows with the catalog and, once the pause limits the snapshots, with the load. The fleet's power loss was not repeated.
+The additional snapshots probably cost [up to 0.25 GB](wallet-ceiling-0.4.md#final-results).

@@ -76,7 +76,7 @@ final class WalletCommand implements NodeStartCommand {
             names = "--snapshot-interval-seconds",
             paramLabel = "SECONDS",
             defaultValue = "30",
-            description = "The interval of ledger snapshots, which bound the log. Default: ${DEFAULT-VALUE}.")
+            description = "The longest interval of ledger snapshots, which bound the log. Default: ${DEFAULT-VALUE}.")
     private int snapshotIntervalSeconds;
 
     @Option(
