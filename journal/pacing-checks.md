@@ -48,3 +48,12 @@ received 100 ms before its end. Receipts have the gateway's own time, so their c
 - A runner-up that had spent its last price in a cell requested no refill, and did not bid again in the run, with 100 to 200 prices released. Exhaustion reported it.
 
 A rule that excused every paced campaign would have passed both.
+
+## A false report of a late midnight
+
+Overloaded runs reported a campaign that "did not bid within 5 s of its midnight", while all others bid within 0.6 s. I suspected that refills starved the probes of a single cell, and simulated that with
+commits of 120 ms: no midnight was late. The record of a real run (40,000 requests/s on four CPUs) then showed that the campaign had money in the cell throughout. It was cheap, matched a large share of all requests, and was outbid in every
+auction. Its only "demand" was `budget` no-bids, whose deadline had passed while a better campaign waited for a grant. The check counted each of them for every eligible campaign.
+
+Such a no-bid is P5's miss of the best campaign with ample money, so it now counts only from that price up. The same record passes, with 67 of the 68 other midnights and 108 of 118 schedules still judged.
+Ignoring all `budget` no-bids would have excused a wallet that refuses a new day's money with that reason, which `PacingVerifierTest` now covers.

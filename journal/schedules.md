@@ -48,6 +48,8 @@ The released amount follows a line from an anchor to the end of the flight or th
 - **The burst uses the planned rate, not the current one.** The current rate grows without limit near the end of a period without demand, so the whole daily budget would be released just before midnight.
   The ceiling cannot fall, and the next day would start as `asap`.
 - **The burst has at least two prices.** With one, the release stops while that price travels to a cell and its bid is reported. By calculation, 50 prices in 60 s with a delay of 0.3 s would fall 4.6 prices behind.
+- **A burst under 2 s does not move the anchor at once.** Unreported spend fills such a burst, so each slow refill was spread over the rest of the flight, and the lags added up. The line now stays ahead of the
+  release by the difference. With one simulated cell, 60,000 requests/s and commits of 60 ms, 14 of 909 schedules left their tolerance instead of 40 of 904; with 25 ms, none did in either version. At full size it was 3 instead of 4, among other changes.
 - **Money in doubt is outside the burst**, or one lost cell would stop a campaign until its write-off. When it returns, the anchor keeps what was released.
 - **A day without a charge stores nothing**, so the state after several days must be at least what any read in between has seen. The next day therefore starts with a burst, not with one price.
   A property test checks that the ceiling never falls.
@@ -61,6 +63,8 @@ The released amount follows a line from an anchor to the end of the flight or th
   the stop lasts at most a day, and the falsely dated receipts do not count against their date when it really comes.
 - A restore has totals without times, and counts all that the backup lacks against its own day.
 - A first daily budget must count what the campaign has spent today, but a per-charge hook for unpaced campaigns would cost on the hottest path. The ledger copies the spend column at UTC midnight instead, and keeps two copies.
+- Spend under 0.3.0 has no day in the ledger, and counts against none. Counting it all against the day of the upgrade would stop every older campaign that gets a daily budget then. The manual states the exception.
+- An import's wait for its lower budgets times out 5 s after the last one that bound. A fixed 5 s was too short for 400,000, because a cell returns at most 2,048 slices in a report.
 
 ## Cost
 

@@ -52,6 +52,7 @@ public final class DeliveryChecker {
     private final Workload workload;
     private final List<JudgedPeriod> periods;
     private final CandidateIndex candidates;
+    private final MissDetector missDetector;
     /** By campaign: the demand that the current second still lacks. The search skips a campaign once it is not positive. */
     private final AtomicLongArray lackingMicros;
 
@@ -65,6 +66,7 @@ public final class DeliveryChecker {
                 .toList();
         candidates = new CandidateIndex(
                 periods.stream().map(judged -> judged.entry).distinct().toList());
+        missDetector = new MissDetector(campaigns, /* clockSkewMicros= */ 0);
         lackingMicros = new AtomicLongArray(campaigns.size());
     }
 
@@ -100,13 +102,21 @@ public final class DeliveryChecker {
         candidates.findBest(
                 exchange.request(),
                 entry -> lackingMicros.get(entry.index) <= 0 || entry.index == winnerIndex,
-                exchange.answer().getSpentMicros(),
+                findPriceToBeatMicros(exchange),
                 candidate -> {
                     if (visitedIndexes.add(candidate.campaign().index)) {
                         lackingMicros.addAndGet(candidate.campaign().index, -candidate.priceMicros());
                     }
                     return false;
                 });
+    }
+
+    /** A {@code budget} no-bid that P5 counts as a miss is no demand of the campaigns below the one that missed it. */
+    private long findPriceToBeatMicros(Exchange exchange) {
+        Entitlement miss = exchange.answer().outcome() == RequestOutcome.BUDGET
+                ? missDetector.findEntitlements(exchange, -1).get(MissDefinition.LINEARIZED)
+                : null;
+        return miss == null ? exchange.answer().getSpentMicros() : miss.priceMicros() - 1;
     }
 
     public Check checkDelivery() {

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,6 +87,36 @@ class PacingVerifierTest {
     void detectsDayThatStartsLate() throws Exception {
         SimulatedRun run = createMidnightRun();
         run.pacerOffset = Duration.ofSeconds(-6);
+
+        assertViolated(run, Name.DELIVERY, "did not bid within 5 s of its midnight at 10.000 s");
+    }
+
+    @Test
+    void budgetNoBidIsNoDemandOfCampaignsBelowTheOneThatMissedIt() throws Exception {
+        var run = new SimulatedRun(WorkloadSpec.createZipf(1, 3000, 1000, 20).withPhases(Phase.createPaced(0, 20)));
+        // These flights have ample money, and no demand reaches their rate.
+        Set<String> largeIds = run.workload.getCampaigns().stream()
+                .filter(campaign -> campaign.endTime() != null && campaign.budgetMicros() > 500_000_000_000L)
+                .map(Campaign::id)
+                .collect(Collectors.toSet());
+        run.answerFilter = (second, answer) -> second >= 7 && largeIds.contains(answer.getWinnerId())
+                ? new Answer(RequestOutcome.BUDGET, null, answer.latencyMicros(), answer.gatewayIndex())
+                : answer;
+
+        VerificationReport report = run.verifyRun(directory);
+
+        assertThat(report.getCheck(Name.P5).verdict()).isEqualTo(Verdict.VIOLATED);
+        assertThat(report.getCheck(Name.DELIVERY).verdict())
+                .as("%s", report.formatText())
+                .isEqualTo(Verdict.PASSED);
+    }
+
+    @Test
+    void detectsLateDayWhoseRequestsGetBudgetNoBids() throws Exception {
+        SimulatedRun run = createMidnightRun();
+        run.answerFilter = (second, answer) -> second >= 9 && second < 16
+                ? new Answer(RequestOutcome.BUDGET, null, answer.latencyMicros(), answer.gatewayIndex())
+                : answer;
 
         assertViolated(run, Name.DELIVERY, "did not bid within 5 s of its midnight at 10.000 s");
     }

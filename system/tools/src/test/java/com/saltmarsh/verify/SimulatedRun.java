@@ -61,7 +61,7 @@ final class SimulatedRun {
 
     private record Arrival(int generator, int index, long offsetNanos) {}
 
-    private final Workload workload;
+    final Workload workload;
     private final ReferenceAuction auction;
     private final List<ReferencePacer> pacers;
     private final SplittableRandom random;
