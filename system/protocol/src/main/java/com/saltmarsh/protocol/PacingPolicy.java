@@ -33,9 +33,11 @@ public final class PacingPolicy {
      * Returns the released and unspent money from which a campaign is never throttled.
      *
      * @param release what the schedule releases in {@link #AMPLE_RELEASE_MILLIS}
+     * @param burst {@link Long#MAX_VALUE} if the campaign is not even. That of a short flight holds less than {@code release}
      */
-    public static long computeAmpleThreshold(long release, Pricing pricing) {
-        return AMPLE_PRICE_COUNT * pricing.maxPriceMicros() + release;
+    public static long computeAmpleThreshold(long release, long burst, Pricing pricing) {
+        long minMicros = AMPLE_PRICE_COUNT * pricing.maxPriceMicros();
+        return Math.clamp(computeSurplusThreshold(burst), minMicros, minMicros + release);
     }
 
     /** Returns the part of {@code burst} whose surplus threshold is at most about {@code ampleThreshold}. */

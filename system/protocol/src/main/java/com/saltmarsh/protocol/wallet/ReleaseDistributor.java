@@ -117,6 +117,7 @@ final class ReleaseDistributor {
     private long getAmpleMicros(int campaignIndex) {
         return PacingPolicy.computeAmpleThreshold(
                 accounts.getReleaseMicros(campaignIndex, PacingPolicy.AMPLE_RELEASE_MILLIS),
+                accounts.getBurstMicros(campaignIndex),
                 campaigns.getPricing(campaignIndex));
     }
 
