@@ -96,6 +96,20 @@ With both fixes, the run at full size missed 0 of 1,720,303 impressions, at 3,18
 The rule also ends a daily budget's throttling at midnight. In `midnight` (32 cells, 50,000/s, 12 s, seed 1), grants fell from 8.1% to 7.0% of bids and messages from 4,873/s to 4,431/s, but the latest first bid
 came 1.9 s after midnight instead of 1.4 s. I did not trace that. None of these changes has run on real processes.
 
+## Short flights with ample money
+
+Once P5 [judged short flights](test-changes-pacing.md), the run at full size had misses again. A burst of 0.3 s can hold hundreds of prices, but never 1.5 s of the rate, so such a campaign stayed throttled.
+The threshold is now at most three quarters of the burst. These are single runs with seed 4201, and the first precedes a few unrelated changes of the wallet:
+
+| Version | Misses | Campaigns at 1% or more | Schedules beyond tolerance | Bids from grants | Messages/s |
+|---|---|---|---|---|---|
+| Before | 25 | 2 | 3 | 1.13% | 3,209 |
+| **The threshold follows the burst** | 0 | 0 | 3 | 1.46% | 3,449 |
+| Also, two grants in a second throttle such a campaign, as before (`hasSmallBurst` with the former threshold) | 0 | 0 | 3 | 1.41% | 3,413 |
+
+P5 is a promise, and the leader's target is missed either way, so I kept the second. Of the first run's 62,000 requested grants, 34% fell in the first 2 s, when all campaigns start, and 56% were for `asap` campaigns
+with a daily budget, which follow the rules for small budgets. Throttling even campaigns sooner can therefore save little.
+
 ## What was missed before
 
 In that run, 3 of 804 schedules lagged by more than their tolerance, by up to 1.9 times. All were flights of about 16 s, in the first 4 s after all 40,000 campaigns had started together, when 26,000 timers are due at once.
