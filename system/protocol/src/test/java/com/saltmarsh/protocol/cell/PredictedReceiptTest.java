@@ -91,8 +91,12 @@ class PredictedReceiptTest extends PipelineFixture {
     void replacesAPredictionThatFailsDuringItsSync() {
         receiveOffer();
         advanceMillis(0);
+        long predictedPosition = logPosition;
         receiveGrant(RUNNER_UP);
-        finishSync();
+        assertThat(logRecords).containsExactly("receipt 0", "void", "receipt 1");
+        log.onSynced(predictedPosition);
+        pipeline.onLogSynced();
+        advanceMillis(0);
         assertThat(answers).isEmpty();
 
         finishSync();
