@@ -1,6 +1,7 @@
 // An open-loop HTTP/1.1 client that is cheap enough to overload a gateway from one or two CPUs. It uses its connections
 // in turn, and measures from the intended send time. It checks no bid: use saltmarsh load and verify for that.
 // Usage: client PORT[,PORT...] TOKEN REQUESTS_FILE RATE SECONDS CONNECTION_COUNT THREAD_COUNT
+// With CLIENT_ROUND_MICROS set, it polls at that interval, so that the server's sends do not pay for its wake-ups.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <math.h>
@@ -16,11 +17,12 @@
 enum { BUCKET_NANOS = 50000, BUCKET_COUNT = 40000, MAX_REQUESTS = 1000000, MAX_THREADS = 32 };
 enum { GOOD, BID, OVERLOAD, TIMEOUT, OTHER, COUNTER_COUNT };
 struct connection { int descriptor, remaining_bytes, kind; long intended_nanos; };
-struct thread { pthread_t id; int index; long counters[COUNTER_COUNT], buckets[BUCKET_COUNT]; };
+struct thread { pthread_t id; int index; long cpu_nanos, counters[COUNTER_COUNT], buckets[BUCKET_COUNT]; };
 
 static char *requests[MAX_REQUESTS];
 static int request_lengths[MAX_REQUESTS], request_count, ports[MAX_THREADS], port_count, connection_count, thread_count;
 static double rate, seconds;
+static long round_nanos;
 static pthread_barrier_t barrier;
 
 static long get_nanos(void) {
@@ -47,7 +49,7 @@ static int read_response(struct connection *connection) {
 
 static void *run_thread(void *argument) {
     struct thread *thread = argument;
-    int count = connection_count / thread_count, poller = epoll_create1(0), head = 0, idle_count = count;
+    int count = connection_count / thread_count, poller = epoll_create1(0), head = 0, event_count = 0, idle_count = count;
     struct connection *connections = calloc(count, sizeof *connections), **idle = calloc(count, sizeof *idle);
     for (int index = 0, one = 1; index < count; index++) {
         struct sockaddr_in address = {AF_INET, htons(ports[index % port_count]), {htonl(INADDR_LOOPBACK)}};
@@ -72,8 +74,10 @@ static void *run_thread(void *argument) {
         }
         if (now > end_nanos + 1000000000L) next_nanos = end_nanos;
         long wait_nanos = idle_count == 0 || next_nanos >= end_nanos ? 1000000 : next_nanos - get_nanos();
+        if (round_nanos && wait_nanos > 0 && event_count < 64) nanosleep(&(struct timespec) {0, round_nanos}, NULL);
+        if (round_nanos) wait_nanos = 0;
         struct epoll_event events[64];
-        int event_count = epoll_pwait2(poller, events, 64, &(struct timespec) {0, wait_nanos > 0 ? wait_nanos : 0}, NULL);
+        event_count = epoll_pwait2(poller, events, 64, &(struct timespec) {0, wait_nanos > 0 ? wait_nanos : 0}, NULL);
         for (int index = 0; index < event_count; index++) {
             struct connection *connection = events[index].data.ptr;
             if (!read_response(connection)) continue;
@@ -84,6 +88,9 @@ static void *run_thread(void *argument) {
             idle[(head + idle_count++) % count] = connection;
         }
     }
+    struct timespec cpu_time;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
+    thread->cpu_nanos = cpu_time.tv_sec * 1000000000L + cpu_time.tv_nsec;
     return NULL;
 }
 
@@ -92,6 +99,7 @@ int main(int argument_count, char **arguments) {
     for (char *port = strtok(arguments[1], ","); port; port = strtok(NULL, ",")) ports[port_count++] = atoi(port);
     rate = atof(arguments[4]), seconds = atof(arguments[5]);
     connection_count = atoi(arguments[6]), thread_count = atoi(arguments[7]);
+    round_nanos = getenv("CLIENT_ROUND_MICROS") ? atol(getenv("CLIENT_ROUND_MICROS")) * 1000 : 0;
     FILE *file = fopen(arguments[3], "r");
     char *line = NULL;
     size_t capacity = 0;
@@ -106,6 +114,7 @@ int main(int argument_count, char **arguments) {
     long answer_count = 0;
     for (int index = 0; index < thread_count; index++) {
         pthread_join(threads[index].id, NULL);
+        total.cpu_nanos += threads[index].cpu_nanos;
         for (int counter = 0; counter < COUNTER_COUNT; counter++) total.counters[counter] += threads[index].counters[counter];
         for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) total.buckets[bucket] += threads[index].buckets[bucket], answer_count += threads[index].buckets[bucket];
     }
@@ -117,5 +126,5 @@ int main(int argument_count, char **arguments) {
         for (; sum < answer_count * percentiles[index] / 100; bucket++) sum += total.buckets[bucket];
         printf(" p%g=%.2f", percentiles[index], bucket * BUCKET_NANOS / 1e6);
     }
-    puts("");
+    printf(" client_busy=%.2f\n", total.cpu_nanos / 1e9 / seconds / thread_count);
 }

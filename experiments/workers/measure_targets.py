@@ -49,14 +49,18 @@ def count_cpus(cpus: str) -> int:
     return int(subprocess.check_output(["taskset", "-c", cpus, "nproc"]))
 
 
-def report_overload(peak: float, options: argparse.Namespace, manifest: dict) -> None:
+def compute_possible_goodput(peak: float, rate: int, bare_micros: float, options: argparse.Namespace) -> float:
+    """The CPUs are divided between answers at the peak's cost and refusals at the bare cost."""
     cpu_micros = count_cpus(options.system_cpus) * 1e6
+    return max(1, (cpu_micros - rate * bare_micros) / (cpu_micros / peak - bare_micros))
+
+
+def report_overload(peak: float, options: argparse.Namespace, manifest: dict) -> None:
     for multiple in (2, 3):
         rate = round(multiple * peak)
         goodput = report_steps(f"{multiple} times the peak", [f"{rate}/2"], options, manifest)
         bare_micros = measure_bare_micros(rate, options)
-        # The CPUs are divided between answers at the peak's cost and refusals at the bare cost.
-        possible = max(1, (cpu_micros - rate * bare_micros) / (cpu_micros / peak - bare_micros))
+        possible = compute_possible_goodput(peak, rate, bare_micros, options)
         print(f"  bare_us={bare_micros:.1f} possible={possible / 1000:.0f} reached={goodput / possible:.0%}", flush=True)
     report_steps("closed loop", [f"wrk -c {options.connections}/2"], options, manifest, 2)
 

@@ -4,6 +4,7 @@ import com.saltmarsh.os.TimestampedReceiver;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoop;
 import java.nio.ByteBuffer;
+import java.util.function.BooleanSupplier;
 
 /** What the sockets of one listener share. An idle socket therefore holds no buffer. */
 final class LoopResources {
@@ -19,8 +20,8 @@ final class LoopResources {
     final ByteBuffer output = ByteBuffer.allocateDirect(MAX_SEND_BYTES);
     StallDetector stalls = new StallDetector(System.nanoTime());
 
-    LoopResources(EventLoop loop) {
+    LoopResources(EventLoop loop, BooleanSupplier hasLastingBacklog) {
         this.loop = (IoEventLoop) loop;
-        reader = new SocketReader(loop);
+        reader = new SocketReader(loop, hasLastingBacklog);
     }
 }

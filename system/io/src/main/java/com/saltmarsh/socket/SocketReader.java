@@ -3,6 +3,7 @@ package com.saltmarsh.socket;
 import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 
 /**
  * Reads the sockets of one event loop mostly in the order in which they became readable. An iteration reads for a
@@ -12,19 +13,21 @@ final class SocketReader {
     private static final long MAX_ITERATION_NANOS = 300_000;
 
     /**
-     * One of this many reads takes the newest socket. Otherwise, a backlog that never clears would make every request
-     * late. See journal/worker-overload.md.
+     * In a lasting backlog, which would make every request late, one of this many reads takes the newest socket. See
+     * journal/worker-overload.md.
      */
     static final int NEWEST_READ_PERIOD = 8;
 
     private final EventLoop loop;
+    private final BooleanSupplier hasLastingBacklog;
     private final ArrayDeque<TcpSocket> readableSockets = new ArrayDeque<>();
     private final Runnable readTask = this::readSockets;
     private final Runnable scheduleTask = this::scheduleRead;
     private boolean isReadScheduled;
     private int readIndex;
 
-    SocketReader(EventLoop loop) {
+    SocketReader(EventLoop loop, BooleanSupplier hasLastingBacklog) {
+        this.hasLastingBacklog = hasLastingBacklog;
         this.loop = loop;
     }
 
@@ -46,7 +49,7 @@ final class SocketReader {
         long startNanos = System.nanoTime();
         do {
             readIndex = (readIndex + 1) % NEWEST_READ_PERIOD;
-            (readIndex == 0 ? readableSockets.removeLast() : readableSockets.removeFirst()).readInput();
+            (readIndex == 0 && hasLastingBacklog.getAsBoolean() ? readableSockets.removeLast() : readableSockets.removeFirst()).readInput();
         } while (!readableSockets.isEmpty() && System.nanoTime() - startNanos < MAX_ITERATION_NANOS);
         isReadScheduled = !readableSockets.isEmpty();
         if (isReadScheduled) {

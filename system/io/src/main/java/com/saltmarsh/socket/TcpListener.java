@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,17 @@ public final class TcpListener implements AutoCloseable {
     /** The size of Netty's encoding of a peer's address. */
     private static final int PEER_ADDRESS_BYTES = 26;
 
-    /** An event loop that serves connections. {@code initializer} runs on it, and must set the socket's listener. */
-    public record Target(EventLoop loop, Consumer<DuplexSocket> initializer) {}
+    /**
+     * An event loop that serves connections.
+     *
+     * @param initializer runs on the loop, and must set the socket's listener
+     * @param hasLastingBacklog runs on the loop, and returns whether some reads should take the newest input first
+     */
+    public record Target(EventLoop loop, Consumer<DuplexSocket> initializer, BooleanSupplier hasLastingBacklog) {
+        public Target(EventLoop loop, Consumer<DuplexSocket> initializer) {
+            this(loop, initializer, () -> false);
+        }
+    }
 
     private final Socket socket;
     private final int port;
@@ -153,7 +163,7 @@ public final class TcpListener implements AutoCloseable {
         LoopConnections(Target target, @Nullable SslContext tlsContext) {
             EventLoop loop = target.loop();
             initializer = target.initializer();
-            resources = new LoopResources(loop);
+            resources = new LoopResources(loop, target.hasLastingBacklog());
             tlsWrapper = tlsContext == null ? UnaryOperator.identity() : TlsSocket.createWrapper(loop, tlsContext);
         }
 

@@ -7,10 +7,10 @@ package com.saltmarsh.transport;
  */
 final class BusyMeter {
     /** The share changes once in this period, so that other threads rarely miss it in their caches. */
-    private static final long WINDOW_NANOS = 4_000_000;
+    private static final long WINDOW_NANOS = 2_000_000;
 
-    /** Long enough that the backlog of one stall does not look like saturation. */
-    private static final double TIME_CONSTANT_NANOS = 40_000_000;
+    /** One stall must not look like saturation, but a sudden overload builds a backlog until the share has risen. */
+    private static final double TIME_CONSTANT_NANOS = 20_000_000;
 
     private long windowStartNanos;
     private long windowIdleNanos;

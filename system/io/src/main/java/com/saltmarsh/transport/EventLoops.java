@@ -63,7 +63,7 @@ public final class EventLoops {
         return createGroup(threadName, 1).next();
     }
 
-    /** Returns the share of the last 40 ms in which {@code loop} had work. This class must have created it. Any thread may call this. */
+    /** Returns the share of the last 20 ms in which {@code loop} had work. This class must have created it. Any thread may call this. */
     public static double getBusyShare(EventLoop loop) {
         return ((MeteredEventLoop) loop).meter.getBusyShare();
     }

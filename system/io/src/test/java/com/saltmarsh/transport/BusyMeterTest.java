@@ -16,14 +16,14 @@ class BusyMeterTest {
         runIterations(400, 0.3);
         assertThat(meter.getBusyShare()).isCloseTo(0.3, within(0.01));
 
-        runIterations(100, 1);
+        runIterations(40, 1);
         assertThat(meter.getBusyShare()).isGreaterThan(0.9);
     }
 
     @Test
     void oneStallIsNoSaturation() {
         runIterations(400, 0.3);
-        runIterations(20, 1);
+        runIterations(10, 1);
 
         assertThat(meter.getBusyShare()).isBetween(0.5, 0.6);
     }

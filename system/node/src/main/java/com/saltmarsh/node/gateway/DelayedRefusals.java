@@ -35,12 +35,12 @@ final class DelayedRefusals {
     }
 
     void addRefusal(BidExchange exchange, long nowNanos) {
-        if (getRemainingNanos(exchange, nowNanos) < GRANULARITY_NANOS) {
-            sender.accept(exchange);
-        } else {
-            exchanges.add(exchange);
-            scheduleTimer(nowNanos);
-        }
+        exchanges.add(exchange);
+        scheduleTimer(nowNanos);
+    }
+
+    boolean isDue(BidExchange exchange, long nowNanos) {
+        return getRemainingNanos(exchange, nowNanos) < GRANULARITY_NANOS;
     }
 
     void sendAllRefusals() {
@@ -52,7 +52,7 @@ final class DelayedRefusals {
     private void sendDueRefusals() {
         isScheduled = false;
         long nowNanos = System.nanoTime();
-        while (!exchanges.isEmpty() && getRemainingNanos(exchanges.getFirst(), nowNanos) < GRANULARITY_NANOS) {
+        while (!exchanges.isEmpty() && isDue(exchanges.getFirst(), nowNanos)) {
             sender.accept(exchanges.remove());
         }
         scheduleTimer(System.nanoTime());

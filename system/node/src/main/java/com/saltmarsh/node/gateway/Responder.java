@@ -107,6 +107,10 @@ final class Responder {
         metrics.recordLatency(exchange.getArrivalNanos());
     }
 
+    boolean shouldDelayRefusal(BidExchange exchange, long nowNanos) {
+        return exchange.followsResponse() && !refusals.isDue(exchange, nowNanos);
+    }
+
     /** Sends an {@code overload} no-bid before the gateway's deadline. See {@link DelayedRefusals}. */
     void refuseLater(BidExchange exchange, long nowNanos) {
         refusals.addRefusal(exchange, nowNanos);

@@ -59,7 +59,7 @@ final class Worker implements BidHandler {
         boolean isAdmitted = admission.tryAdmit(waitNanos, pool.inbox.getDelayNanos(nowNanos), busyShare, nowNanos);
         if (nowNanos - computeExpiryNanos(exchange, 0) >= 0) {
             responder.sendTimeout(exchange, RequestStage.READ);
-        } else if (!isAdmitted && exchange.followsResponse() && tmaxScanner.findShortTmaxMillis(body) == 0) {
+        } else if (!isAdmitted && responder.shouldDelayRefusal(exchange, nowNanos) && tmaxScanner.findShortTmaxMillis(body) == 0) {
             responder.refuseLater(exchange, nowNanos);
         } else if (!isAdmitted) {
             responder.sendNoBid(exchange, NoBidReason.OVERLOAD);
@@ -91,6 +91,11 @@ final class Worker implements BidHandler {
     private long computeExpiryNanos(BidExchange exchange, int tmaxMillis) {
         long timeoutNanos = tmaxMillis > 0 ? Math.min(deadlineNanos, tmaxMillis * 1_000_000L) : deadlineNanos;
         return exchange.getArrivalNanos() + timeoutNanos - Math.min(MAX_EXPIRY_MARGIN_NANOS, timeoutNanos / 25);
+    }
+
+    @Override
+    public boolean hasLastingBacklog() {
+        return admission.hasLastingBacklog();
     }
 
     @Override

@@ -34,10 +34,19 @@ final class WorkerAdmission {
     /** Added to the count of admitted requests, so that a few timeouts at a low rate have little effect. */
     private static final int PRIOR_ADMITTED_COUNT = 100;
 
+    /** Above this mean wait for the worker, as a share of the deadline, a saturated worker refuses nearly every request. */
+    private static final double BACKLOG_WAIT_SHARE = 0.4;
+
+    /** The time in deadlines for which refusals may try to clear such a backlog, without any bid that slows them. */
+    private static final int MAX_CLEARING_DEADLINES = 50;
+
     private final double deadlineNanos;
     private long lastRequestNanos;
     private double meanWaitNanos;
     private double meanReadWaitNanos;
+
+    /** The time with a backlog, less the time without one. */
+    private double backlogDurationNanos;
 
     // Both counts decay.
     private double admittedCount;
@@ -68,6 +77,9 @@ final class WorkerAdmission {
         double waitNanos = (double) (readWaitNanos + cellDelayNanos);
         meanWaitNanos = meanWaitNanos * retention + Math.min(waitNanos, deadlineNanos) * weight;
         meanReadWaitNanos = meanReadWaitNanos * retention + Math.min((double) readWaitNanos, deadlineNanos) * weight;
+        backlogDurationNanos = Math.clamp(
+                backlogDurationNanos + (meanReadWaitNanos > BACKLOG_WAIT_SHARE * deadlineNanos ? elapsedNanos : -elapsedNanos),
+                0, 2 * MAX_CLEARING_DEADLINES * deadlineNanos);
         double missRetention = Math.max(0, 1 - elapsedNanos / (MISS_PERIOD_DEADLINES * deadlineNanos));
         admittedCount *= missRetention;
         missCount *= missRetention;
@@ -89,6 +101,11 @@ final class WorkerAdmission {
                 > 0;
         admittedCount += isAdmitted ? 1 : 0;
         return isAdmitted;
+    }
+
+    /** Returns whether refusals do not clear the backlog, as when each one brings the caller's next request. */
+    boolean hasLastingBacklog() {
+        return backlogDurationNanos > MAX_CLEARING_DEADLINES * deadlineNanos;
     }
 
     /** Counts an admitted request that has timed out. */

@@ -8,6 +8,11 @@ public interface BidHandler {
     /** Takes an authenticated request with its decompressed body, and answers {@code exchange} now or later. */
     void onBidRequest(byte[] body, BidExchange exchange);
 
+    /** Returns whether refusals have failed to clear the backlog, so that only the newest requests can be in time. */
+    default boolean hasLastingBacklog() {
+        return false;
+    }
+
     /** Observes a request that the server refused by itself. */
     default void onRefusal(int status) {}
 

@@ -94,7 +94,7 @@ public final class BidServer {
                 binding.address(),
                 binding.tlsContext(),
                 servers.stream()
-                        .map(server -> new TcpListener.Target(server.loop, server::serveSocket))
+                        .map(server -> new TcpListener.Target(server.loop, server::serveSocket, server.handler::hasLastingBacklog))
                         .toList());
     }
 
