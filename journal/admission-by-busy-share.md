@@ -25,6 +25,11 @@ The limit moves from the deadline at a share of 70% to the old rule at 90%, so a
 | A limit of 10 ms for the sum of both waits | 92.2, 94.4, 92.8; 2.8, 2.1, 3.4 | |
 | **10 ms for each wait** | 95.2, 96.1, 94.2; 1.7, 0.7, 1.2 | 87, 87, 90; 1.1, 1.8, 2.2 |
 
+These runs averaged the share over 40 ms. It is now 20 ms, because a sudden overload builds a [backlog](overload-backlog.md) until the share has risen.
+
+Without the embedded bidder, the cell also admits by the mean wait. Under the same stalls it refused 0 to 1.4%, and exempting requests that would wait for no bidder
+did not change the good share (69, 70, 75% against 64, 68, 76%), so that rule is unchanged.
+
 The sum was a wrong guess: a stall of the whole process is in both the request's wait and the cell's lateness.
 
 ## Delays at a low rate

@@ -1,3 +1,5 @@
+Superseded by [overload-backlog.md](overload-backlog.md) for when the newest socket is read, and when a refusal is written.
+
 # Cheaper refusals, and no collapse
 
 ## Problem

@@ -49,7 +49,10 @@ final class SocketReader {
         long startNanos = System.nanoTime();
         do {
             readIndex = (readIndex + 1) % NEWEST_READ_PERIOD;
-            (readIndex == 0 && hasLastingBacklog.getAsBoolean() ? readableSockets.removeLast() : readableSockets.removeFirst()).readInput();
+            (readIndex == 0 && hasLastingBacklog.getAsBoolean()
+                            ? readableSockets.removeLast()
+                            : readableSockets.removeFirst())
+                    .readInput();
         } while (!readableSockets.isEmpty() && System.nanoTime() - startNanos < MAX_ITERATION_NANOS);
         isReadScheduled = !readableSockets.isEmpty();
         if (isReadScheduled) {

@@ -13,24 +13,30 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SocketReaderTest {
     private static final int SOCKET_COUNT = 4 * SocketReader.NEWEST_READ_PERIOD;
 
     private final BlockingQueue<Integer> inputs = new LinkedBlockingQueue<>();
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     @Timeout(60)
-    void readsTheNewestSocketBeforeTheBacklogHasCleared() throws Exception {
+    void readsTheNewestSocketEarlyOnlyInALastingBacklog(boolean hasLastingBacklog) throws Exception {
         EventLoop loop = EventLoops.createLoop("test");
         var accepts = new Semaphore(0);
         List<Socket> callers = new ArrayList<>();
-        try (var listener = new TcpListener(loop, new Address("127.0.0.1", 0), null, socket -> {
-            socket.setListener(new InputListener((firstByte, _) -> inputs.add(firstByte)));
-            accepts.release();
-        })) {
+        var target = new TcpListener.Target(
+                loop,
+                socket -> {
+                    socket.setListener(new InputListener((firstByte, _) -> inputs.add(firstByte)));
+                    accepts.release();
+                },
+                () -> hasLastingBacklog);
+        try (var listener = new TcpListener(new Address("127.0.0.1", 0), null, List.of(target))) {
             for (int index = 0; index < SOCKET_COUNT; index++) {
                 callers.add(new Socket(InetAddress.ofLiteral("127.0.0.1"), listener.getPort()));
             }
@@ -52,7 +58,7 @@ class SocketReaderTest {
             }
             assertThat(order).doesNotHaveDuplicates();
             assertThat(order.subList(0, SocketReader.NEWEST_READ_PERIOD))
-                    .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, SOCKET_COUNT - 1);
+                    .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, hasLastingBacklog ? SOCKET_COUNT - 1 : 7);
         } finally {
             for (Socket caller : callers) {
                 caller.close();

@@ -59,7 +59,9 @@ final class Worker implements BidHandler {
         boolean isAdmitted = admission.tryAdmit(waitNanos, pool.inbox.getDelayNanos(nowNanos), busyShare, nowNanos);
         if (nowNanos - computeExpiryNanos(exchange, 0) >= 0) {
             responder.sendTimeout(exchange, RequestStage.READ);
-        } else if (!isAdmitted && responder.shouldDelayRefusal(exchange, nowNanos) && tmaxScanner.findShortTmaxMillis(body) == 0) {
+        } else if (!isAdmitted
+                && responder.shouldDelayRefusal(exchange, nowNanos)
+                && tmaxScanner.findShortTmaxMillis(body) == 0) {
             responder.refuseLater(exchange, nowNanos);
         } else if (!isAdmitted) {
             responder.sendNoBid(exchange, NoBidReason.OVERLOAD);

@@ -78,8 +78,10 @@ final class WorkerAdmission {
         meanWaitNanos = meanWaitNanos * retention + Math.min(waitNanos, deadlineNanos) * weight;
         meanReadWaitNanos = meanReadWaitNanos * retention + Math.min((double) readWaitNanos, deadlineNanos) * weight;
         backlogDurationNanos = Math.clamp(
-                backlogDurationNanos + (meanReadWaitNanos > BACKLOG_WAIT_SHARE * deadlineNanos ? elapsedNanos : -elapsedNanos),
-                0, 2 * MAX_CLEARING_DEADLINES * deadlineNanos);
+                backlogDurationNanos
+                        + (meanReadWaitNanos > BACKLOG_WAIT_SHARE * deadlineNanos ? elapsedNanos : -elapsedNanos),
+                0,
+                2 * MAX_CLEARING_DEADLINES * deadlineNanos);
         double missRetention = Math.max(0, 1 - elapsedNanos / (MISS_PERIOD_DEADLINES * deadlineNanos));
         admittedCount *= missRetention;
         missCount *= missRetention;

@@ -90,6 +90,23 @@ class WorkerAdmissionTest {
         assertThat(admission.tryAdmit(DEADLINE_NANOS / 4, 0, 0.9, nowNanos)).isFalse();
     }
 
+    @Test
+    void backlogLastsOnlyIfRefusalsCannotClearIt() {
+        serveRequests(20_000, 3, 1000);
+        assertThat(admission.hasLastingBacklog()).isFalse();
+
+        nowNanos += 5 * DEADLINE_NANOS;
+        serveRequests(20_000, 3, 150);
+        assertThat(admittedCount).isZero();
+        assertThat(admission.hasLastingBacklog()).isFalse();
+
+        serveRequests(20_000, 4.2, 700);
+        assertThat(admission.hasLastingBacklog()).isTrue();
+
+        serveRequests(20_000, 0.5, 1500);
+        assertThat(admission.hasLastingBacklog()).isFalse();
+    }
+
     /** A refusal takes a quarter of {@code serviceNanos}, and the worker counts as saturated. The counts cover only this call. */
     private void serveRequests(long serviceNanos, double load, int durationMillis) {
         admittedCount = 0;

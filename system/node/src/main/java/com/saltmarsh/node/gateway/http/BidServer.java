@@ -94,7 +94,8 @@ public final class BidServer {
                 binding.address(),
                 binding.tlsContext(),
                 servers.stream()
-                        .map(server -> new TcpListener.Target(server.loop, server::serveSocket, server.handler::hasLastingBacklog))
+                        .map(server -> new TcpListener.Target(
+                                server.loop, server::serveSocket, server.handler::hasLastingBacklog))
                         .toList());
     }
 

@@ -63,7 +63,10 @@ final class ResponseQueue {
         socket.setReading(canRead());
     }
 
-    /** More responses of this connection are likely to follow in this iteration, and can share the write. */
+    /**
+     * More responses of this connection can share the write. And a loop's writes take less CPU time in a row than between
+     * its reads, so only a body, which is written among other bids, leaves at once. See journal/overload-backlog.md.
+     */
     private void scheduleWrite() {
         if (!isWriteScheduled) {
             isWriteScheduled = true;
@@ -153,7 +156,7 @@ final class ResponseQueue {
             }
             output.writeRaw(persistence.headEnd, 0, persistence.headEnd.length);
             output.writeRaw(body, 0, sentLength);
-            if (exchanges.size() == 1) {
+            if (exchanges.size() == 1 && sentLength > 0) {
                 response = NO_BYTES; // It is in the output buffer already.
                 writeReadyResponses();
             } else {
