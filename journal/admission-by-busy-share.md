@@ -41,4 +41,15 @@ The same share now decides two things that save CPU time or raise the peak, and 
   instead of 4.0 to 8.4. Without competitors it was worse: 2.0 to 3.7 ms instead of 1.4 to 1.6, and the median 0.9 to 1.0 instead of 0.85 to 0.9.
 
 **The four crossings of threads remain.** A connection belongs to one worker, with its TLS state and its order of responses, so no other thread can write its bid.
-The cell's collection interval of 0.5 ms stays too, because without it each request would cost three messages to witnesses.
+
+On 8 real gateways with 4 CPUs and 7,800 requests/s each, the changes above took `overload` from 6.9 to 0.5%, but the good share only from 65.0 to 66.4%. The median was 8.5 ms,
+so each millisecond was worth about 13 points. The last deliberate delay was the cell's least collection interval. One window each at 8,000 requests/s, without stalls:
+
+| least interval, ms | p50, ms | the cell's thread; the log's writer; witnesses, µs per request |
+|---|---|---|
+| 0.5 | 0.95 | 64; 22; 41 |
+| 0.2 | 0.65 | 84; 30; 59 |
+| 0 | 0.60 | 86; 28; 71 |
+
+**It is now 0.5 ms times the busy share, and at least 0.2 ms.** That was not measured on real machines, where the added messages cost more than on loopback.
+Scaling the interval's other term, twice the workers' wait, by the busy share changed nothing (p50 1.5 to 1.6 ms under short stalls, either way), and was dropped.
