@@ -20,7 +20,7 @@ The client's threads were at most 81% busy.
 
 ## The first change
 
-`experiments/workers/measure_overload.py` on a 32-vCPU AMD EPYC machine, with all nodes on 8 CPUs, 12 client threads and 4,000 connections. Commits 7f9bacbf and 8da2f1f0 alternated three times.
+`experiments/workers/measure_overload.py` on a 32-vCPU AMD EPYC machine, with all nodes on 8 CPUs, 12 client threads and 4,000 connections. Commit 7f9bacbf and "Clear a backlog with refusals before reading the newest sockets" alternated three times.
 The later one also has [admission by busy share](admission-by-busy-share.md), and lacks the second change. Goodput is in thousands a second, for each run, and unverified. The host was contended in the first two rounds.
 
 | offered | before | after | after, with a polling client | possible with that client |
@@ -41,7 +41,7 @@ The later one also has [admission by busy share](admission-by-busy-share.md), an
 ## Writes in a row
 
 One gateway switched variants every 67 ms, with all nodes on 3 shared CPUs. The figure is the number of answers relative to the old behavior, in about 17 s
-(`experiments/workers/deferred-refusals.patch`, for commit 8da2f1f0, has the first and third rows' method).
+(`experiments/workers/deferred-refusals.patch`, for the commit above, has the first and third rows' method).
 
 | variant | open loop beyond the collapse | `wrk` at the peak |
 |---|---|---|
