@@ -138,3 +138,7 @@ The paced run passed the delivery check, with lags of up to 82% of the tolerance
 A pair at 150,000/s did not finish within its time limit. After midnight, 1,109 campaigns with ample demand bid within 1.9 s. Good answers were 89.6% in that second and 96 to 99.9% in the next four, against 87.3% and 98 to 100% in the unpaced cluster.
 
 Both paced clusters were much slower in their first 14 s: 10 to 26% good against 41 to 59%, and 35 to 71% against 97 to 100%. All flights start then, and the nodes' warm-up has no paced campaign. I did not separate these causes.
+
+Later single runs on four CPUs of a shared machine, with one gateway, are not comparable with those. At 20,000/s in `midnight`, every check passed, and 411 campaigns with ample demand bid within 1.6 s. Good answers were 97.7 to 99.1%
+in the three seconds from midnight, and 92.6 to 100% in the other measured ones. `paced` violated P5 at 20,000/s and 40,000/s (0.02% and 0.11% of impressions), almost only by `budget` no-bids. By my reading of the code, those are requests whose deadline passed
+during a grant: even a single cell needs grants, because the wallet keeps one maximum price of each campaign that is not throttled. The [late midnights](pacing-checks.md#a-false-report-of-a-late-midnight) of such runs were an error of the check.
