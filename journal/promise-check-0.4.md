@@ -64,7 +64,7 @@ request restrictions, pruning, the archive, write-offs, changes of the replicas,
 
 ## Runs
 
-Each took 7 to 8 minutes on 3 CPUs, which the nodes and the callers shared and kept about 90% busy. The deadline was 100 ms, with two gateways, unless stated.
+Each took 6.5 to 8 minutes on 3 CPUs, which the nodes and the callers shared and kept 85 to 96% busy. The deadline was 100 ms, with two gateways, unless stated.
 Runs 1 and 2 had no full disks, and destroyed only the gateway.
 
 | run | commit | options | impressions | bids | result |
@@ -76,6 +76,7 @@ Runs 1 and 2 had no full disks, and destroyed only the gateway.
 | 5 | 250a78bf | Seed 5, three gateways, 10 ms, 3,000 requests/s | 1.1 million | 331,000 | Finding 2, and one last price unspent |
 | 6 | a761ea7f | As run 3, after both fixes | 1.5 million | 641,000 | All 35 checks held |
 | 7 | 8caf247a | Seed 964536, 7,500 requests/s | 2.4 million | 1,192,000 | All 35 checks held |
+| 8 | 71931ec0 | Seed 665757, 9,000 requests/s | 2.4 million | 1,213,000 | All 35 checks held |
 
 Run 5 overloaded its 15 nodes: 37% of its impressions got `timeout` or `overload`. One campaign was refused 9 times with 1.8 prices left, which were not in doubt and
 moved between the wallet and the cells. That matches the documented [limit of late grants](../docs/guarantees.md#short-lived-budgets). The check was left as it is, because that limit does not apply to the default options.
