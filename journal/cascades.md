@@ -72,3 +72,33 @@ With 8 cells each holds 9% of a budget, so one stalled cell breaks P5: a single 
 two stalls of one gateway, of 100 and 69 ms. By reasoning, its slice and its grants in flight were then over 5% of one campaign, which the bound's model lacks.
 
 **Cascades on 64 cells remain far from the bound:** 21 to 25% with [followers](follower-grants.md), and 57% without. Each cell needs a batch every few milliseconds.
+
+## Slow syncs
+
+On [the full fleet](full-fleet.md), 31% of a cascade's requests timed out. The simulator's sync of 0.5 ms hid the cause. With the fleet's 1.2 ms, five times the stalls and a round trip of 3 ms,
+17% timed out against 3.6% under Zipf demand, and four fifths of them were waiting for a sync. `experiments/slices/money-trace.patch` has those settings, the counts by stage, and a trace of a campaign's money.
+Each row is one run of 1 s with 250,000 requests on 32 cells.
+
+| A late burst's fallback starts at most this share of the timeout before the cutoff | 25% (before) | 40% | **50%** | 60% |
+|---|---|---|---|---|
+| Timeouts | 42,632 | 25,093 | 22,340 | 19,990 |
+| Bids slower than 7 ms | 97,672 | 78,408 | 55,721 | 46,097 |
+| Misses | 99,523 | 103,006 | 105,995 | 124,963 |
+| With the usual stalls and round trip, seed 2: timeouts; misses | 11,586; 22,084 | 5,970; 18,875 | 4,247; 5,884 | |
+
+The misses are the money of stalled cells and of a stalled leader, and nothing here changes them.
+
+**That did not suffice on real machines.** With this rule, 8 gateways at 62,500 requests/s missed 21%, and 23% of the requests timed out, against 3% in steady traffic. No run without the rule was made on them.
+A steady request spent about 5.8 ms in such a gateway, so a wait for a grant and a second sync rarely fit. The timeouts' stages were not recorded for that run.
+
+By reading, a request whose prediction was wrong waited for the predicted receipt's sync before it appended the right one. It now appends that at once. With 8 cells, a sync of 2 ms and 2.5 times the stalls,
+that changed the timeouts from 7,759 to 4,111 of 62,500, and the misses from 7,276 to 9,804: a timeout is not counted as a miss, and a runner-up's bid is. This was not run on real machines.
+
+## One large gateway
+
+At 110,000 requests/s, one simulated cell missed 1.4%, and 22 campaigns broke P5. A list of runners-up ends at the second that a slice can pay for, so the cell refilled only two campaigns in advance,
+and each lasts 8 ms. To get even those lists, a burst [left the batches](cell-thread.md#cascades).
+
+The cell now matches one request of such a burst in each tick for 32 candidates, and makes no offer of it. A batch also spends the embedded bidder's slice last, because workers stop batching a campaign when that is empty.
+The same run then missed 0.08%, all of one campaign. **The first one or two campaigns of a cascade still fail** (five of five seeds). By reading, they spend their standing slices of 256 prices in 2.3 ms,
+and the rest of their money is then in a refill that waits for its commit.

@@ -53,3 +53,20 @@ So followers answer from 48 cells on. With fewer, they only add processes whose 
 A fenced cell holds back an allowance and 32 prices of every campaign until it is closed, a write-off charges them, and spend reports of all
 campaigns are stale while it is in doubt. When a gateway disconnects, the follower that has sent it grants starts a new delegation (at first both did), and that follower's share is
 out of reach until the cells' next reports. Real processes ran this only with three gateways, in the fault suite.
+
+## Followers refuse exhausted campaigns
+
+With 128 cells at 1,000,000 requests/s, seed 1 missed 0.20%, because several small campaigns ran out in the first 100 ms. A trace (`experiments/slices/money-trace.patch`) showed that followers passed on
+35 requests a millisecond for a campaign that had just run out. The leader's refusals then queued for about 20 ms, with the notices that would have stopped the requests, and with every other grant.
+The leader now tells the followers each refused price. A refusal moves no money, so the model's rules are unchanged.
+
+| Seed 1, one run each | Misses | Late grants | Worst campaign |
+|---|---|---|---|
+| Before | 3,871 | 21.5% | 60% |
+| **Followers refuse** | 1,783 | 5.6% | 42% |
+| Also, limits are counted in the lowest price of recent grants (`experiments/slices/slice-price-unit.patch`) | 1,589 | 6.0% | 36% |
+| Also, 95% of the wallet's part is lent | 1,013 | 2.9% | 31% |
+
+The first row also lacks the [earlier fallback](cascades.md#slow-syncs). The worst campaign's floor raised every bid above its bid price, so slices of one bid price, 6% of its budget in all, could fund nothing.
+The third row addresses that too late, after the refills, and was not kept. Lending 95% raised the misses of moving crowds on 64 cells from 243 and 218 to 538 and 4,647, so it was not kept either.
+With the third row, a cascade on 64 cells missed 39,626 instead of 49,386, which is within the noise of one stall.
