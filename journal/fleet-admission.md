@@ -42,6 +42,12 @@ The fleet took 14 minutes and 28 core-hours.
 - With pacing, 896 daily budgets were reached and none exceeded, 814 schedules stayed within 79% of their tolerance, 53 flights ended with at most 0.26% unspent, and 144 campaigns bid within 0.7 s of midnight.
 - In the cascade, only 252 of 128,919 misses were `budget` no-bids. The others went to a runner-up. P1, P4, answers and accounting passed in every verified run.
 
+## A shorter collection interval: question, written before the run
+
+After that run, the cell's collection interval fell from 0.5 to 0.2 ms at low load, which shortened the median by 0.2 to 0.3 ms on loopback ([admission-by-busy-share.md](admission-by-busy-share.md)).
+It also sends the witnesses up to 2.5 times as many packets, which cost far more behind tunnels. Does it gain or lose on real machines? The same small fleet alternates one build with and one without it.
+The rule, fixed in advance: the build with more good answers over all callers stays.
+
 ## The full fleet again: questions, written before the run
 
 Three things depend on the number of cells, and failed with 32 of them. Eight cells cannot confirm their fixes, and one machine cannot run 32 cells at the required rate:
