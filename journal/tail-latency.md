@@ -32,6 +32,9 @@ With all nodes on 6 CPUs, it was as bad at 3,000 requests/s on a RAM disk, so ne
 
 In both runs on 16 CPUs the generator's own p99 lag was 39 to 52 ms, which was not explained.
 
+**The target of 99.5% remains missed.** One run of `experiments/matching/measure` with the changes of admission and placement, and up to 18 workers, had 95, 77, 46, 98 and 94% good
+in the five seconds from the import's start. The host was contended, and an earlier second without an import had 98.8%. That run shows no gain in the worst second.
+
 Not built: indexing on a thread of its own. The cell's thread also writes the index, for refused prices, and a descheduled writer would stop it and every worker. A slower pace is not
 possible either, because an edit that follows an import must bid within 2 s.
 
@@ -52,6 +55,15 @@ Each row is 7 s on a 32-CPU machine. The stages are the longest ones of the requ
 - No step of the cell's thread matters. The longest kind is a report's reply, at 0.8 ms 22 times a second.
 - One session for all nodes makes nice values count between them. The host's delay differed too much to show a gain. An import that saturates 6 CPUs was worse with it, at 54 and 8% bids in the worst second against 55 and 47%, so `cluster up` is unchanged.
 
+**Raising `MAX_WORKER_COUNT` from 12 to 18 showed no gain,** so it stays. The host was contended in all three alternating, unverified runs of 10 s, so this does not refute it for an idle one:
+
+| workers | good answers a second, in thousands | the host's delay of the CPUs, s |
+|---|---|---|
+| 12 | 5; 88; 224 | 509; 193; 123 |
+| 18 | 15; 26; 183 | 354; 202; 60 |
+
+The last figure of each row's delay also covers a run of `experiments/matching/measure`. The targets of 99.9% and a p99 of 5 ms **remain missed**.
+
 Not built: a heap of 4 GB, for a third of the cycles. Its first touch takes [20 µs a page](speed.md#untouched-memory), so it would have to grow under load for about 10 s.
 
 ## The warm-up
@@ -67,5 +79,7 @@ A gateway's warm-up now takes 3 s instead of 3.5. Three alternating starts with 
 
 It has 0.25 s less to touch the heap, which leaves a smaller one on a machine whose memory is new.
 
-A bidder's start is unchanged. On those CPUs it takes 2.3 to 2.6 s: 0.7 until its port is open, 0.8 for the warm-up, and the rest for the catalog. The last two could overlap only if the
+In the contended run above, a gateway was ready in 4.87 s with 99.7% good in its first second, and a bidder in 4.22 s with 96.9%.
+
+A bidder's start is unchanged. On the 6 CPUs it takes 2.3 to 2.6 s: 0.7 until its port is open, 0.8 for the warm-up, and the rest for the catalog. The last two could overlap only if the
 wallet assigned a stream to a bidder that is warming up, which was not built.
