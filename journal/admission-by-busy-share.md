@@ -56,3 +56,5 @@ Scaling the interval's other term, twice the workers' wait, by the busy share ch
 
 With that interval and the share over 20 ms, two more runs had 90 to 95% good and 0.9 to 6.6% `overload` when stopped for 20% of the time, and 85 to 91% and 2.1 to 3.7% at 40%.
 So these later changes may refuse a point or two more. With the competing processes, p99 was 2.4 and 3.2 ms in one run, and 6.1 and 9.4 in the other.
+
+**The shorter interval was reverted,** because it gained nothing [on real machines](fleet-admission.md), and costs CPU time.

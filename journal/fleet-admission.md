@@ -48,6 +48,14 @@ After that run, the cell's collection interval fell from 0.5 to 0.2 ms at low lo
 It also sends the witnesses up to 2.5 times as many packets, which cost far more behind tunnels. Does it gain or lose on real machines? The same small fleet alternates one build with and one without it.
 The rule, fixed in advance: the build with more good answers over all callers stays.
 
+**It lost, and was reverted;** commit 95fb8254 has the code. Commit b5e1393a ran for 50 s with and without it, unverified, on a fresh fleet (5 minutes, 11 core-hours).
+The echo run overlapped the generators' start, so no callers were qualified.
+
+| least interval | good | got a bid | `timeout`; `overload` | median caller's p50; p99, ms |
+|---|---|---|---|---|
+| **0.5 ms** | **75.7%** | 94.5% | 3.8%; 0.35% | 8.0; 15.9 |
+| 0.2 to 0.5 ms | 74.1% | 94.4% | 4.0%; 0.22% | 8.2; 16.2 |
+
 ## The full fleet again: questions, written before the run
 
 Three things depend on the number of cells, and failed with 32 of them. Eight cells cannot confirm their fixes, and one machine cannot run 32 cells at the required rate:

@@ -10,7 +10,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -22,14 +21,8 @@ final class CellInbox {
     /** A shorter interval saves less than its timer costs. */
     private static final long MIN_INTERVAL_NANOS = 100_000;
 
-    /**
-     * The embedded bidder's interval is at least this times the busy share, because it trades latency for CPU time.
-     * Standalone bidders need no such minimum, because the router holds their batches.
-     */
-    private static final long SATURATED_EMBEDDED_INTERVAL_NANOS = 500_000;
-
-    /** A shorter interval adds messages to the witnesses, and saves no latency. */
-    private static final long MIN_EMBEDDED_INTERVAL_NANOS = 200_000;
+    /** Just above the time of a sync. Standalone bidders need no such minimum, because the router holds their batches. */
+    private static final long MIN_EMBEDDED_INTERVAL_NANOS = 500_000;
 
     private static final long MAX_INTERVAL_NANOS = 1_500_000;
 
@@ -39,7 +32,6 @@ final class CellInbox {
     private final CellNode cell;
     private final EventLoop loop;
     private final LongSupplier workerWaitNanos;
-    private final DoubleSupplier busyShare;
     private final long maxIntervalNanos;
     private final Queue<CellLink.Handover> handovers = new ConcurrentLinkedQueue<>();
     private final List<CellLink> links = new ArrayList<>();
@@ -51,9 +43,8 @@ final class CellInbox {
     /** When the scheduled collection is due. Written before {@link #isScheduled} is set. */
     private volatile long dueNanos;
 
-    /** {@code workerWaitNanos} supplies the mean of {@link WorkerAdmission#getAffordableDelayNanos}, and {@code busyShare} that of the workers or of the cell's thread, whichever is higher. */
-    CellInbox(CellNode cell, LongSupplier workerWaitNanos, DoubleSupplier busyShare) {
-        this.busyShare = busyShare;
+    /** {@code workerWaitNanos} supplies the mean of {@link WorkerAdmission#getAffordableDelayNanos}. */
+    CellInbox(CellNode cell, LongSupplier workerWaitNanos) {
         this.cell = cell;
         this.workerWaitNanos = workerWaitNanos;
         loop = cell.getLoop();
@@ -104,10 +95,7 @@ final class CellInbox {
     }
 
     private long computeIntervalNanos() {
-        long minIntervalNanos = cell.getRankingPermit() == null
-                ? 0
-                : Math.max(MIN_EMBEDDED_INTERVAL_NANOS, (long)
-                        (busyShare.getAsDouble() * SATURATED_EMBEDDED_INTERVAL_NANOS));
+        long minIntervalNanos = cell.getRankingPermit() == null ? 0 : MIN_EMBEDDED_INTERVAL_NANOS;
         return Math.min(Math.max(WAIT_MULTIPLE * workerWaitNanos.getAsLong(), minIntervalNanos), maxIntervalNanos);
     }
 

@@ -1,7 +1,6 @@
 package com.saltmarsh.node.gateway;
 
 import com.saltmarsh.node.NodeContext;
-import com.saltmarsh.transport.EventLoops;
 import io.netty.channel.EventLoop;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.util.List;
@@ -21,7 +20,7 @@ final class WorkerPool implements AutoCloseable {
 
     WorkerPool(NodeContext context, CellNode cell, List<EventLoop> loops) {
         this.cell = cell;
-        inbox = new CellInbox(cell, this::getAffordableDelayNanos, this::computeBusyShare);
+        inbox = new CellInbox(cell, this::getAffordableDelayNanos);
         metrics = new BidMetrics(context.registry());
         cellUtilization = new ThreadUtilization(cell.getLoop());
         workers = loops.stream()
@@ -57,14 +56,6 @@ final class WorkerPool implements AutoCloseable {
             sumNanos += worker.admission.getAffordableDelayNanos();
         }
         return sumNanos / workers.size();
-    }
-
-    private double computeBusyShare() {
-        double shareSum = 0;
-        for (Worker worker : workers) {
-            shareSum += EventLoops.getBusyShare(worker.loop);
-        }
-        return Math.max(shareSum / workers.size(), EventLoops.getBusyShare(cell.getLoop()));
     }
 
     private double computeUtilization() {

@@ -8,7 +8,7 @@ package com.saltmarsh.protocol.cell;
  * @param maxBatchWorkNanos a batch for an idle bidder leaves once its expected service time reaches this
  * @param minHoldNanos the limit of a batch's wait for its predecessor, if the network and the disk leave no slack
  * @param maxHoldNanos that limit if they take no time
- * @param embeddedHoldNanos that limit for the embedded bidder; below the interval at which a busy cell collects its workers' requests
+ * @param embeddedHoldNanos that limit for the embedded bidder; below the interval at which a cell collects its workers' requests
  * @param minSwitchCostNanos an idle bidder gets a batch only if it would finish at least this much earlier
  * @param maxSwitchCostNanos what is added to that if the traffic would load the idle bidder to {@code targetUtilization}
  * @param imbalanceCostNanos the penalty of a bidder whose utilization exceeds the mean by 1
