@@ -102,3 +102,16 @@ and each lasts 8 ms. To get even those lists, a burst [left the batches](cell-th
 The cell now matches one request of such a burst in each tick for 32 candidates, and makes no offer of it. A batch also spends the embedded bidder's slice last, because workers stop batching a campaign when that is empty.
 The same run then missed 0.08%, all of one campaign. **The first one or two campaigns of a cascade still fail** (five of five seeds). By reading, they spend their standing slices of 256 prices in 2.3 ms,
 and the rest of their money is then in a refill that waits for its commit.
+
+**Real processes did not confirm fewer misses.** `experiments/slices/compare-cascades` ran both versions at once at 110,000 requests/s, with 9 s of cascade after only 4 s of Zipf demand. Of two such runs, one exceeded its timeout and gave no result.
+
+| | Impressions judged, which excludes timeouts and refusals | Missed | `budget` no-bids among them | Campaigns spent |
+|---|---|---|---|---|
+| Before (e869535c) | 801,302 | 3.3% | 378 | 555 |
+| After (62473121) | 950,583 | 3.5% | 67 | 674 |
+
+So it answered a fifth more, and missed as much. Its four worst campaigns were among the first 64, and the old version's were later ones. The misses were not traced, and goodput was not recorded.
+
+## Eight gateways on one machine
+
+The cascade of `benchmarks/slice-workloads` missed 0.096% (seed 21) and 0.31% (seed 22) before these changes, and 0.63% (seed 31) after them. Those are single runs that stalls decide, so they neither show nor exclude that the earlier fallback costs misses there.
