@@ -13,10 +13,13 @@ the file names or was written at; the [manual](../README.md#manual) describes to
 - [Fault testing on real processes](fault-testing.md)
 - [The load generator and the verifier](load-and-verify.md)
 - [Maven modules and parallel tests](modules.md)
+- [An independent check of the upgrade, the console and the ad features](operations-check.md)
+- [The independent check of release 0.4.0's promises](promise-check-0.4.md)
 - [Deterministic simulation](simulation.md)
 - [The fault tests that changed in 0.4.0](test-changes-0.4.md)
 - [Review of the test changes for the new data path](test-changes-data-path.md)
 - [Review of the test changes that came with pacing](test-changes-pacing.md)
+- [Review of the last test changes of 0.4.0](test-changes-release.md)
 
 ## Measurements
 
@@ -28,15 +31,18 @@ the file names or was written at; the [manual](../README.md#manual) describes to
 - [Figures of release 0.1.0](earlier-figures.md)
 - [Embedded or standalone auctions on real machines](embedded-fleet.md)
 - [The required fleet with batches and witnesses](fleet.md)
+- [Admission, pacing and cascades on real machines, after their fixes](fleet-admission.md)
 - [The 2 ms between the relay and Saltmarsh](fleet-latency.md)
 - [The required fleet with workers, an embedded bidder and pacing](full-fleet.md)
 - [Full scale on real machines](full-scale.md)
 - [Figures of release 0.2.0](performance-0.2.md)
+- [Pricers and routing, measured for release 0.4.0](pricer-results.md)
 - [Where the time goes at full size](time-profile.md)
 - [Where the time goes with workers and an embedded bidder](time-profile-workers.md)
 
 ## The request path
 
+- [Refusing only while a thread is busy](admission-by-busy-share.md)
 - [The bid port: arrival times, uploads and closing](bid-port.md)
 - [The bid server: Netty, or our own](bid-server.md)
 - [The cell's thread handles batches](cell-thread.md)
@@ -44,6 +50,7 @@ the file names or was written at; the [manual](../README.md#manual) describes to
 - [The embedded bidder](embedded-bidder.md)
 - [The fixed cost of a small cell](fixed-cost.md)
 - [Large inputs](large-inputs.md)
+- [Why three times the peak collapses](overload-backlog.md)
 - [Pods with a pricer](pods-with-a-pricer.md)
 - [Pricers](pricers.md)
 - [The cost of a request at saturation](request-cost.md)
@@ -53,6 +60,7 @@ the file names or was written at; the [manual](../README.md#manual) describes to
 - [Speed on one machine](speed.md)
 - [Stalls](stalls.md)
 - [Start-up and a bidder's memory](start.md)
+- [The slowest requests of an import and of a whole machine](tail-latency.md)
 - [Threading, transport and JVM settings](threading-and-transport.md)
 - [Warming up workers and the embedded bidder](warm-up-of-workers.md)
 - [Cheaper refusals, and no collapse](worker-overload.md)
@@ -110,6 +118,7 @@ the file names or was written at; the [manual](../README.md#manual) describes to
 - [The vote filter](vote-filter.md)
 - [The wallet's ceiling](wallet-ceiling.md)
 - [The wallet's ceiling with standing slices](wallet-ceiling-0.4.md)
+- [A wallet's restart after a power loss](wallet-restart.md)
 - Superseded: [The wallet at 128 cells, 400,000 campaigns and 8,000 bidders](wallet-scale.md)
 
 ## Receipts, witnesses and invoices
