@@ -66,3 +66,48 @@ Three things depend on the number of cells, and failed with 32 of them. Eight ce
 
 It runs once, on the release's code. **The run on 1,000 machines is not made.** Its condition is that the simulator and the wallet's benchmark predict success. The simulator misses P5 at 128 cells
 ([slices](../docs/slices.md)), and on these machines even the relay stays below the 95% that the run would have to show.
+
+### Answers
+
+1. **Pacing's misses fell from 23% to 0.16%,** but P5, Delivery and Exhaustion still failed. The daily limits and the release held.
+2. **No. Reports were refused for 21 s after the power loss, and no request got a bid in the remaining 37 s of the run.**
+3. **28% of answers were good, against the relay's 54%.** The earlier fleet had 36% against 59%, so no gain is shown. `timeout` and `overload` together fell from 23 to 18%.
+
+Commit 8daed6d6, with the earlier fleet's machines and method, except that there were 40 callers. Steal time was again high: 16 to 20% on gateways, 17 to 21% on callers, 9 to 12% on bidders and up to 20% on replicas.
+Every run of Saltmarsh is verified. The catalog grew to 288,000 campaigns. The fleet took 21 minutes and 173 core-hours.
+
+| run | seconds | good: all; qualified | got a bid | `timeout`; `overload` | median caller's p50; p99, ms | missed impressions; worst campaign |
+|---|---|---|---|---|---|---|
+| Echo | 10 | 88.6%; 95.4% | | | 3.6; 15.1 | |
+| **Built-in auction** | 35 | **28.2%; 29.8%** | 80% | 17.6%; 0.8% | 11.7; 42.0 | 0.016%; 31% |
+| Relay, in alternation | 35 | 53.8%; 56.5% | | | 9.0; 39.7 | |
+| Crowds, floors, 100 bidders added and drained | 60 | 24.2%; 25.5%† | 76% | 21.7%; 1.2% | 12.3; 32.7 | 0.90%; 85% |
+| 40,000 paced campaigns | 80 | 24.7%; 25.7%† | 78% | 18.9%; 1.3% | 11.9; 26.9 | 0.16%; 100% |
+| A cascade, from second 5 | 20 | 8.9%; 14.4%† | 57% | 36.7%; 5.5% | 13.3; 26.6 | **57%**; 100% |
+| **Pricer of 300 µs** | 15 | **0.6%; 0.6%** | 6% | 65%; 29% | 13.2; 22.1 | 0.011%; 12% |
+| Relay with that work, in alternation | 15 | 7.2%; 7.4% | | | 17.4; 42.0 | |
+
+† The callers' own figure, which counts a missed winner as good.
+
+- **The median is now 2.7 ms above the relay's, where it was 1.1.** Refusals used to pull it down. They may also have relieved stalled gateways; the old rule did not run on this fleet.
+- The steady run's timeouts waited for a witness (32%), their write (30%), the sync (18%), an auction (13%) or their read (7%).
+- With pacing, 1,125 daily budgets were reached and none exceeded. 950 campaigns broke P5. Delivery had 68 violations: schedules lagged by up to 12 times their tolerance, a flight ended with 18% unspent,
+  and at least one campaign did not bid within 5 s of midnight. One large campaign was refused 7 times in 2.8 s. In the run with crowds, one with 1.7 prices left was refused for 4 s.
+- The cascade's three changes ([cascades.md](cascades.md)) raised the share of bids from 35 to 57% between the two fleets, and left the misses as they were.
+
+| fault | bids: before; first second; next four | presumed, USD | reports refused for | money |
+|---|---|---|---|---|
+| 100 bidders killed | 74%; 45%; 56% | 0 | 0.13 s | Seen stranded for 7.5 s‡ |
+| 100 bidders paused for 20 s | 63%; 37%; 45% | 0 | 0.12 s | Seen stranded for 9.3 s‡ |
+| A gateway and a bidder machine | 70%; 80%; 76% | 0 | 0.13 s | Settled in 0.9 s |
+| The leader killed | 84%; 74%; 67% | 0 | 0.60 s | Seen stranded for 2.1 s |
+| A zone cut off for 16 s | 73%; 28%; 20%, and 26 to 51% until it returned | 2.15 | 0.24 s | Settled in 1.7 s; seen stranded for 4.6 s |
+| Power lost on all 135 machines, which restarted 3 s later | 77%; **none for 37 s**, when the load ended | 5.55 | **21 s** | Settled in 21 s; none in doubt |
+
+‡ The verifier's P3 allows 40 s, and passed. The manual promises 3 s. Late grants also strand money on these machines without a fault, and the two causes were not separated.
+
+P1, answers and accounting passed in all seven runs, and 60,946,583 receipts reconciled to the micro. No stale report was given as current.
+
+**After the power loss,** counted from the launch: the replicas listened at 3 s and had elected a leader by 3 s. Its replay ended at 9.5 s, although the [benchmark](wallet-restart.md) takes under 4.
+The replayed entries included 11 openings of leases, from the zone's return 16 s before the loss, and each of those visits every campaign. Closing the 32 old leases took until 17.7 s on the leader, at about 0.15 s each.
+The last bidder listened at 11 s, so P4's limit of 5 s from then was missed by 2 s. Gateways answered `unavailable` until the end. **Their logs were destroyed before this was noticed.**
