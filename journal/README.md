@@ -33,12 +33,12 @@ the file names or was written at; the [manual](../README.md#manual) describes to
 - [The required fleet with batches and witnesses](fleet.md)
 - [Admission, pacing and cascades on real machines, after their fixes](fleet-admission.md)
 - [The 2 ms between the relay and Saltmarsh](fleet-latency.md)
-- [The required fleet with workers, an embedded bidder and pacing](full-fleet.md)
 - [Full scale on real machines](full-scale.md)
 - [Figures of release 0.2.0](performance-0.2.md)
 - [Pricers and routing, measured for release 0.4.0](pricer-results.md)
 - [Where the time goes at full size](time-profile.md)
 - [Where the time goes with workers and an embedded bidder](time-profile-workers.md)
+- Superseded: [The required fleet with workers, an embedded bidder and pacing](full-fleet.md)
 
 ## The request path
 

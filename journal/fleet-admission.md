@@ -111,3 +111,7 @@ P1, answers and accounting passed in all seven runs, and 60,946,583 receipts rec
 **After the power loss,** counted from the launch: the replicas listened at 3 s and had elected a leader by 3 s. Its replay ended at 9.5 s, although the [benchmark](wallet-restart.md) takes under 4.
 The replayed entries included 11 openings of leases, from the zone's return 16 s before the loss, and each of those visits every campaign. Closing the 32 old leases took until 17.7 s on the leader, at about 0.15 s each.
 The last bidder listened at 11 s, so P4's limit of 5 s from then was missed by 2 s. Gateways answered `unavailable` until the end. **Their logs were destroyed before this was noticed.**
+
+One such cell was then restarted twice on one machine, with 288,000 campaigns, 12 bidders with the pricer and 14 shared CPUs. Its gateway was ready after 14.7 and 14.3 s, and all bidders after 29 s.
+So a cell is not stuck, but it bids only once it has fetched and indexed the whole catalog, while its thread also sends that to its bidders. On the fleet, 32 gateways fetched it at once through
+tunnels, on slower cores. That this explains the 37 s is a guess. The next steps are to trace that, to serve the embedded bidder's catalog first, and to open and close leases without visiting every campaign.

@@ -1,4 +1,4 @@
-Its figures are superseded by those of a [later run](fleet-admission.md#the-full-fleet-again-questions-written-before-the-run).
+Superseded by a [later run](fleet-admission.md#the-full-fleet-again-questions-written-before-the-run).
 
 # The required fleet with workers, an embedded bidder and pacing
 
