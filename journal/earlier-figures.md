@@ -252,3 +252,32 @@ The second from 1 to 2 s after a SIGKILL, relative to five seconds before it, in
   second with two gateways left, and to 92% with three.
 - After a power loss everywhere under load, reports were current 4.6 s after the restart command, and bids resumed after
   17 s. That is one trial. Two without load took 4.0 and 4.1 s, and one in which three bidders were not restarted took 14.4 s.
+
+## Large inputs in release 0.2.0
+
+`benchmarks/large-inputs` measures other callers, who send 1,000 requests/s to one gateway with two bidders and a deadline of 100 ms.
+These are three runs of release 0.2.0 on an otherwise idle 32-vCPU machine. Every request of those callers got a bid.
+
+| meanwhile | other callers' p99 in each run, ms |
+|---|---|
+| Nothing, worst window | 3.9; 4.7; 3.7 |
+| Requests whose `bcat`, `badv`, `secure`, `wseat` or floor blocks the top 10,000 campaigns, worst kind | 3.8; 4.3; 3.9 |
+| 100 impressions with 2,000 `badv` entries | 3.1; 4.0; 3.2 |
+| 20 requests/s with 16,384 `badv` domains | 4.9; 4.3; 4.6 |
+| The same with 16,384 URLs | 8.9; 8.2; 8.5 |
+| The same with 256 non-ASCII domains | 4.6; 4.8; 4.3 |
+| 20 requests/s with 16,384 `bcat` entries | 3.8; 3.5; 3.6 |
+| 20 requests/s with 4,096 deals, or with impressions, deals and segments at their limit, worst kind | 5.8; 5.8; 7.0 |
+| 10,000 campaigns start and end together | 4.4; 4.6; 3.9 |
+| 75 MB of stalled uploads, which time out after 5 s | 3.9; 6.5; 4.6 |
+| Importing 40,000 campaigns | 6.9; 6.1; 6.8 |
+| Importing 4,000 campaigns with different lists of 5,000 domains, after which a bidder has 410 to 433 MB | 7.4; 5.7; 7.9 |
+| Changing the prices of 100 of them | 4.3; 3.8; 4.7 |
+| Adding a creative to 100 of them | 2.7; 4.9; 4.3 |
+| Pausing and resuming 100 of them | 4.6; 4.3; 5.1 |
+
+Every row is below the target of 10 ms in all three runs. The last four reached 9.8 to 14.3 ms before [some changes](large-inputs.md#after-the-published-runs)
+to these paths. Gateways and bidders receive a campaign's targeting or creatives only if an edit changes them.
+
+With `--cases catalog`, the bidders have indexed 400,000 generated campaigns 23.6, 22.6 and 22.9 s after the import starts. Meanwhile
+the p99 is **16, 13 and 17 ms**, and up to 0.5% of requests get no bid.
