@@ -53,7 +53,7 @@ The first two were guesses. A profile then showed that lists in ascending price 
 
 ## After the published runs
 
-The first published runs left four windows at the target of 10 ms. The [current figures](../docs/performance.md#large-inputs) are from
+The first published runs left four windows at the target of 10 ms. The [later figures](earlier-figures.md#large-inputs-in-release-020) are from
 commit e995f45, with no steal time and a bid for every request of the other callers. Each column has three runs on an idle machine with 32 CPUs.
 
 | window | earlier | e995f45 |
