@@ -32,9 +32,15 @@ With those 400,000 campaigns, the peak resident memory was 1,631 MiB for a walle
 Two faults were fixed: [HAProxy's 503s](bugs/haproxy-marks-every-gateway-down.md), and `list import`, which stored `1.23457E+14`, `#N/A` and `s1,s2` as segments that exclude nothing, and
 emptied a list from an empty file. It now applies the CSV reader's rules. The API and the console's form still take any text as a segment.
 
+## Drains and list writes under load
+
+`experiments/drains-and-list-writes 60000 0-21 22-31` ran twice on commit 8daed6d6, on an otherwise idle development machine. The verifier found no violation.
+
+- **Four drains of a gateway with three bidders lost no request.** Of the 660,000 requests around each pair, 71 and 765 got `timeout` or `overload`.
+- **Replacing a list of 100,000 domains makes some answers late.** It took 0.3 to 0.4 s. In nine of ten writes, 263 to 3,123 of that second's 60,000 answers were not good, against none in most other seconds.
+  The tenth fell into four bad seconds, with up to 14,072, which began before it. The cause was not traced; each node applies a list in one step.
+
 ## Not run
 
-- A drain at 60,000 requests/s, and the delay of bids by a large list's write on an idle machine. Commit e869535c has a script for both, `experiments/drains-and-list-writes`, which has never
-  run to its end: with 19 nodes on two CPUs, its first write got the 503 of a pending change.
 - Prebid Server. The manual agrees with its source at 7e847b5d91.
 - The image, and limits that a kernel enforces.
