@@ -102,3 +102,22 @@ The run still compares the final code with bddfb3e0, which precedes the last cha
 
 [The manual](../docs/performance.md#one-whole-machine) has the three runs. They had 20,079, 29,295 and 12,615 timeouts, and 20,950, 6,407 and 9,170 refusals, of 2,500,000 requests. The generator's p99 lag was 1.4 to 1.9 ms.
 P5 failed for the same campaign, `c21481`, in two of them. Its misses were not traced, and may lie in the warm-up, which the verifier also judges. Commit a22e8de6 had 98.7, 96.2 and 98.3% good, and passed P5.
+
+### Protocols, overload and starts
+
+The manual has these figures. Overload used `--client-round-micros 100 0 --peak-rates 150000 180000 210000 --overload-rates 350000 525000`. A bare read and write took 11.1 to 12.4 µs with the polling client,
+and 13.0 to 13.7 with the sleeping one. Each protocol was offered only 190,000 requests/s, so its peak may be at another rate.
+
+### An import and the leader's loss
+
+85,000 requests/s, with all nodes on 8 CPUs and the generator on 8. The import starts in second 18, and the leader is killed in second 28. A cell is the share of good answers in percent.
+
+| import, s | 17 | 18 | 19 | 20 | 21 | 22 | 23 | 24 | 27 | 28 | 29 | 30 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 3.7 | 98.8 | 94.7 | 90.9 | 24.3 | **4.4** | 53.2 | 98.8 | 99.3 | 100 | 98.1 | 99.8 | 99.9 |
+| 3.6 | 99.95 | 98.3 | 94.9 | 33.3 | **14.6** | 58.0 | 94.4 | 100 | 100 | 96.5 | 99.9 | 99.9 |
+| 4.1 | 99.3 | 99.1 | 91.8 | 27.5 | **0.6** | 17.3 | 84.9 | 99.9 | 99.9 | 98.1 | 99.7 | 96.7 |
+
+This is far worse than [the earlier runs](#starts-and-an-import), which had 50,000 requests/s and 16 CPUs with the generator. Here seven JVMs process the import on the 8 CPUs that also bid. It was not traced.
+
+Not measured on this code: a cascade, paced campaigns, a midnight, large inputs, and the peak with `wrk` or `h2load`.

@@ -51,3 +51,5 @@ steps from 0 to 250,000 and no bidder has been measured. In `scaling` with 670 Â
 ## The manual
 
 Its steps ran as written from the unpacked release archive, outside the checkout, with one replica and other ports. The bid's CPM was 2.
+
+The benchmark was not run again after its generator was enlarged, so that explanation of the miss with 16 bidders is untested.
