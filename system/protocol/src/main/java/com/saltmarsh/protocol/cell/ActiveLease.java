@@ -97,6 +97,11 @@ final class ActiveLease {
         return phase == CellPhase.SERVING;
     }
 
+    /** Returns whether a worker still has a response with this lease's bids. This works after the lease's close too. */
+    boolean hasOpenDelivery() {
+        return pipeline.deliveries.hasOpenDelivery() || batchPipeline.hasOpenDelivery();
+    }
+
     private int getInFlightCount() {
         return pipeline.getInFlightCount() + batchPipeline.getInFlightCount();
     }

@@ -51,6 +51,10 @@ final class BatchPipeline {
         return inFlightCount;
     }
 
+    boolean hasOpenDelivery() {
+        return deliveredBatches.stream().anyMatch(batch -> !batch.isReturned);
+    }
+
     /**
      * Funds what it can of {@code batches}, and passes the other requests on. Returns false, and does nothing, if the embedded
      * bidder cannot take them now. Local durability must suffice.

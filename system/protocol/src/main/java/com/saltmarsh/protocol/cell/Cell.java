@@ -33,6 +33,7 @@ import com.saltmarsh.protocol.model.CatalogEntry;
 import com.saltmarsh.protocol.model.CopyPlacement;
 import com.saltmarsh.protocol.model.LeaseState;
 import com.saltmarsh.protocol.model.NoBidReason;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,10 @@ public final class Cell implements ProtocolNode {
 
     private boolean draining;
     private boolean isDrainConfirmed;
+
+    /** The closed leases whose responses workers may still be writing. */
+    private final List<ActiveLease> closedLeases = new ArrayList<>();
+
     private boolean warmingUp;
     private boolean hasOutageNotice;
     /** The gateway takes no lease until its disk works again. */
@@ -302,6 +307,7 @@ public final class Cell implements ProtocolNode {
     }
 
     private long pollLease() {
+        closedLeases.removeIf(closed -> !closed.hasOpenDelivery());
         return lease == null ? Timeouts.TICK_NANOS : lease.poll(warmingUp);
     }
 
@@ -349,9 +355,9 @@ public final class Cell implements ProtocolNode {
         }
     }
 
-    /** Returns whether the wallet has closed every lease of this gateway, those of earlier processes included. */
+    /** Returns whether the wallet has closed every lease of this gateway, those of earlier processes included, and every response is written. */
     public boolean isDrained() {
-        return isDrainConfirmed;
+        return isDrainConfirmed && closedLeases.isEmpty();
     }
 
     /** A gateway that misses its deadlines is not ready while others can replace it. */
@@ -407,6 +413,7 @@ public final class Cell implements ProtocolNode {
     private void dropLease(ActiveLease current, String cause) {
         current.abortLease(cause);
         receiptLog.closeLog();
+        closedLeases.add(current);
         lease = null;
         listener.onEvent(Event.LEASE_CLOSED, "leaseId=%d: %s".formatted(current.id, cause));
     }

@@ -66,6 +66,10 @@ final class DeliveryTracker {
         return openCount;
     }
 
+    boolean hasOpenDelivery() {
+        return startedDeliveries.stream().anyMatch(DeliveryTracker::isOpen);
+    }
+
     /**
      * Returns the highest catalog version up to {@code latestVersion} that no delivery in flight precedes. A pause is
      * acknowledged once every cell has reported its version, and no bid may be written after that.
