@@ -77,6 +77,7 @@ Runs 1 and 2 had no full disks, and destroyed only the gateway.
 | 6 | a761ea7f | As run 3, after both fixes | 1.5 million | 641,000 | All 35 checks held |
 | 7 | 8caf247a | Seed 964536, 7,500 requests/s | 2.4 million | 1,192,000 | All 35 checks held |
 | 8 | 71931ec0 | Seed 665757, 9,000 requests/s | 2.4 million | 1,213,000 | All 35 checks held |
+| 9 | 8daed6d6 | Seed 95179, 40,000 requests/s on 16 CPUs | 10.4 million | 6,298,000 | No violation. The command failed, because the check of presumed spend did not detect its mutation in this record, and so is untested |
 
 Run 5 overloaded its 15 nodes: 37% of its impressions got `timeout` or `overload`. One campaign was refused 9 times with 1.8 prices left, which were not in doubt and
 moved between the wallet and the cells. That matches the documented [limit of late grants](../docs/guarantees.md#short-lived-budgets). The check was left as it is, because that limit does not apply to the default options.

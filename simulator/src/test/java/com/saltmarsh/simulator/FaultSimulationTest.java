@@ -7,12 +7,14 @@ import com.saltmarsh.protocol.message.CellMessage.CellPhase;
 import com.saltmarsh.protocol.model.InvariantViolation;
 import com.saltmarsh.protocol.model.LeaseTerms.Durability;
 import com.saltmarsh.protocol.model.RecoveredReceipt.Kind;
+import com.saltmarsh.simulator.cluster.CheckFailure;
 import com.saltmarsh.simulator.fault.FaultSimulation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FaultSimulationTest {
     @Test
@@ -37,6 +39,17 @@ class FaultSimulationTest {
                         "bids that completed a daily budget");
         assertThat(Durability.values())
                 .allMatch(durability -> exercised.contains("embedded bids with durability " + durability));
+    }
+
+    @Test
+    void drainWaitsForTheResponsesOfAClosedLease() {
+        assertThat(recordTrace(27_427_090)).anyMatch(line -> line.endsWith("gateway-0 exits with drained=true"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/undecided-offer-released.md", withExceptions = CheckFailure.class)
+    void witnessKeepsAnUndecidedOfferUntilItsReceiptHasABackup() {
+        assertThat(new FaultSimulation(27_483_430, null).runSeed()).containsKey("streams closed by " + Closer.LOG);
     }
 
     @Test
