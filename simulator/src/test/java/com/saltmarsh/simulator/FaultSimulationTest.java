@@ -53,6 +53,12 @@ class FaultSimulationTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/throttled-campaign-stalls.md", withExceptions = CheckFailure.class)
+    void throttledCampaignBidsAgainAfterFaults() {
+        assertThat(new FaultSimulation(31_979_576, null).runSeed()).isNotEmpty();
+    }
+
+    @Test
     void sameSeedGivesTheSameTrace() {
         for (long seed = 1; seed <= 20; seed++) {
             assertThat(recordTrace(seed)).as("seed=%d", seed).isNotEmpty().isEqualTo(recordTrace(seed));
